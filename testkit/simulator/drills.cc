@@ -23,13 +23,19 @@ Task<> RequireNoPin(Site& site, LogId log) {
   }
 }
 
-bool HasCopyOfABranch(const Node& node) {
-  return !node.gone && std::ranges::any_of(node.machine.drive().Files(), [](const auto& file) {
-    const std::string& path = file.first;
-    constexpr std::string_view kFolder = "blocks/";
-    return path.starts_with(kFolder) && std::isdigit(path[kFolder.size()]) != 0 &&
-           IsBranchLog(static_cast<LogId>(std::stoul(path.substr(kFolder.size()))));
-  });
+Task<> RequireNoCopies(Site& site) {
+  constexpr std::string_view kFolder = "blocks/";
+  for (const Node& node : site.nodes()) {
+    // A journal with a bad sector is replayed again and again, and brings its copies back.
+    if (node.gone || node.machine.drive().rotted()) continue;
+    for (const auto& [path, size] : node.machine.drive().Files()) {
+      if (!path.starts_with(kFolder) || std::isdigit(path[kFolder.size()]) == 0) continue;
+      if (IsBranchLog(static_cast<LogId>(std::stoul(path.substr(kFolder.size()))))) {
+        Fail(Fault::kRefused, "{} still has {}", node.name(), path);
+      }
+    }
+  }
+  co_return;
 }
 
 }  // namespace
@@ -114,8 +120,7 @@ void Drills::RequireNoRemains(Site& site) {
   for (const LogId log : deployment_.logs()) {
     AwaitSuccess(deployment_, "the release of pins", [&] { return RequireNoPin(site, log); });
   }
-  deployment_.Await("the erasure of branches",
-                    [&] { return std::ranges::none_of(site.nodes(), HasCopyOfABranch); });
+  AwaitSuccess(deployment_, "the erasure of branches", [&] { return RequireNoCopies(site); });
 }
 
 }  // namespace harbor::simulate

@@ -43,6 +43,7 @@ RunSummary RunSeed(uint64_t seed) {
   sim::Rng rng(~seed);
   Plan plan = DrawPlan(rng);
   if (seed % 4 == 0) plan.first_compaction_delay = 5s;
+  plan.drills = seed % 5 == 1;
 
   const bool loses_too_many = rng.Chance(0.05);
   std::optional<Rivalry::Kind> rivalry;

@@ -1,0 +1,391 @@
+// Branches. Every answer is checked against a ledger that begins with the parent's entries.
+
+#include "cli/operate/branches.h"
+
+#include "cluster/members/landing_streams.h"
+#include "node/log_host.h"
+#include "testkit/simulator/clocks_fixture.h"
+#include "testkit/simulator/command.h"
+#include "testkit/simulator/console.h"
+#include "testkit/simulator/lost_etcd_fixture.h"
+#include "testkit/simulator/lost_extents.h"
+
+namespace harbor::simulate {
+namespace {
+
+using enum Clients::Request;
+
+Plan WithSmallTables(Code code = {2, 2}) {
+  Plan plan = MakePlan(Topology::kPair, code);
+  plan.logs = 2;
+  plan.sites[1].nodes = code.width() + code.m;
+  plan.engine.buffer_bytes = 4 * kKiB;
+  plan.engine.max_tables = 3;
+  plan.options.repair.delay = 2s;
+  return plan;
+}
+
+class Drill : public Scenario {
+ public:
+  explicit Drill(Plan plan = WithSmallTables(), uint64_t seed = 1)
+      : Scenario(std::move(plan), seed) {
+    Write(60);
+    AwaitMirrored(*this, primary());
+    // So that only a pin keeps a table that is replaced.
+    dr().ChangeSettings([](Settings& settings) { settings.history = HistoryPolicy{}; });
+    Checkpoint(dr());
+    AwaitWatermark(Write(5));
+    ReadAll(dr());
+  }
+
+  // Yields the branch's log 0.
+  LogId Create(Site& site) {
+    Console console(site);
+    return Attempt(drills().Create(site, console, "drill"))->LogFor(kLog);
+  }
+  LogId Create() { return Create(dr()); }
+  Result<> Drop() {
+    Console console(dr());
+    return Attempt(Drills::Drop(dr(), console, "drill"));
+  }
+  Position Use(LogId log, size_t writes = 3) {
+    for (; writes > 0; --writes) {
+      AwaitAnswer(*this, dr(), log, kReadThenWrite);
+    }
+    return AwaitAnswer(*this, dr(), log, kReadAll);
+  }
+  Node& OwnerOf(LogId log) {
+    Await("the branch's owner", [&] { return dr().Owner(log) != nullptr; });
+    return *dr().Owner(log);
+  }
+  // An engine reads all its tables when it opens.
+  void Reopen(LogId log) { dr().Boot(OwnerOf(log)); }
+  void End(Site& writer) {
+    Finish(writer);
+    drills().Finish();
+  }
+  void End() { End(primary()); }
+
+  Operator user{*this};
+};
+
+Task<> RunCreate(Drill& drill, Command& command) {
+  co_await drill.drills().Create(drill.dr(), command.Open(drill.dr()), "drill");
+}
+
+Task<> RunDrop(Drill& drill, Command& command) {
+  return Drills::Drop(drill.dr(), command.Open(drill.dr()), "drill");
+}
+
+// Yields whether it had ended before that step.
+bool KillAtStep(Drill& drill, Task<> (*verb)(Drill&, Command&), size_t step) {
+  const Command command(std::bind_front(verb, std::ref(drill)), step);
+  EXPECT_TRUE(drill.RunUntil([&] { return command.suspended() || command.ended(); }, 60s));
+  drill.RunFor(20ms);  // Its last transaction may be on the way.
+  return command.ended();
+}
+
+const Branch* FindOpen(const View& view) {
+  const Branch* branch = view.settings.branches.Named("drill");
+  return branch != nullptr && branch->stage == Branch::Stage::kOpen ? branch : nullptr;
+}
+
+void LoseEtcdAndRecover(Drill& drill) {
+  drill.dr().etcd().Wipe();
+  drill.RunFor(5s);
+  drill.user.Complete("recover",
+                      [&] { return drill.user.Recover(drill.dr(), ListedNodes(drill.dr())); });
+}
+
+TEST(Branches, BorrowTablesAndKeepTheirWritesToThemselves) {
+  Drill drill;
+  const LogId log = drill.Create();
+  const DirectoryState state = StateOf(drill, drill.dr(), log);
+  EXPECT_EQ(state.trimmed.position, state.fork->position);
+  const size_t writes = drill.dr().ledger(Drill::kLog).Writes();
+  drill.Use(log, 10);
+  drill.AwaitWatermark(drill.Write(4));
+  drill.ReadAll(drill.dr());
+  drill.Use(log, 0);
+  EXPECT_EQ(drill.dr().ledger(log).Writes(), writes + 10);
+  EXPECT_EQ(drill.dr().ledger(Drill::kLog).Writes(), writes + 4);
+  drill.End();
+}
+
+TEST(Branches, SurviveTheLossOfFourNodesWithBothOwners) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    Drill drill(WithSmallTables({10, 4}), seed);
+    const LogId log = drill.Create();
+    const Position last = drill.Use(log, 20);
+    std::set<NodeId> lost = {drill.OwnerOf(log).id(), drill.Owner(drill.dr()).id()};
+    while (lost.size() < 4) {
+      lost.insert(drill.rng().Pick(drill.dr().nodes()).id());
+    }
+    for (const NodeId node : lost) {
+      drill.dr().Destroy(drill.dr().node(node));
+    }
+    EXPECT_GT(drill.Use(log), last);
+    drill.dr().ReplaceGoneNodes();
+    drill.End();
+  }
+}
+
+Task<Bytes> ReadBorrowed(DirectoryFiles& files, const DirectoryState& state) {
+  Bytes all;
+  for (const auto& [name, file] : StoredFiles(state.files)) {
+    if (state.IsBorrowed(file)) all += co_await files.Read(name, 0, file.size, Priority::kRead);
+  }
+  co_return all;
+}
+
+TEST(Branches, ReadTablesThatTheParentHasReplacedAndMovedToOtherHolders) {
+  Plan plan = WithSmallTables();
+  plan.engine.max_tables = 8;
+  plan.engine.buffer_bytes = 16 * kKiB;
+  Drill drill(plan);
+  const LogId log = drill.Create();
+  Node& owner = drill.OwnerOf(log);
+  OpenLog& open_log = dynamic_cast<LogHost&>(owner.core->logs()).Get(log).open_log;
+  std::optional<DirectoryFiles> files;
+  {
+    const auto entered = owner.machine.Enter();
+    files.emplace(open_log.context, *open_log.directory, nullptr);
+  }
+  const auto read = [&] {
+    return *drill.Attempt(owner.machine.Call(ReadBorrowed(*files, open_log.state())));
+  };
+  *drill.Attempt(owner.machine.Call(files->LocateBorrowed()));
+  const Bytes before = read();
+  ASSERT_FALSE(before.empty());
+
+  const auto has_lent_file = [&] {
+    return std::ranges::any_of(
+        StateOf(drill, drill.dr(), Drill::kLog).files, [&](const auto& file) {
+          return !file.second.extents.empty() &&
+                 open_log.state().table_uses.contains(file.second.extents.front());
+        });
+  };
+  while (has_lent_file()) {
+    drill.AwaitWatermark(drill.Write(3));
+    drill.Checkpoint(drill.dr());
+  }
+  for (Node* node : AllOf(drill.dr())) {
+    if (node == &owner) continue;
+    drill.dr().Destroy(*node);
+    drill.dr().ReplaceGoneNodes();
+    AwaitRepaired(drill, drill.dr());
+  }
+  EXPECT_EQ(read(), before);
+  files.reset();
+  drill.Reopen(log);
+  drill.End();
+}
+
+TEST(Branches, AreMadeAndDroppedWhereverTheCommandOrAnOwnerIsKilled) {
+  for (size_t step = 1, ended = 0; ended < 2; ++step) {
+    Drill drill(WithSmallTables(), step);
+    const auto kill_an_owner = [&] {
+      const View view = drill.dr().view();
+      const LogId log = step % 2 == 0 ? Drill::kLog : AllLogs(view).back();
+      if (step % 3 != 0) drill.dr().Boot(drill.dr().node(view.OwnerOf(log).node));
+    };
+    ended = KillAtStep(drill, RunCreate, step) ? 1 : 0;
+    kill_an_owner();
+    if (FindOpen(drill.dr().view()) == nullptr) drill.Create();
+    drill.Use(FindOpen(drill.dr().view())->LogFor(Drill::kLog));
+    ended += KillAtStep(drill, RunDrop, step) ? 1 : 0;
+    kill_an_owner();
+    ASSERT_TRUE(drill.Drop().ok());
+    EXPECT_TRUE(drill.dr().view().settings.branches.all.empty());
+    drill.End();
+  }
+}
+
+TEST(Branches, ACommandGoesOnAfterEitherOwnerDiesAtAnyStep) {
+  for (size_t step = 1;; ++step) {
+    Drill drill(WithSmallTables(), step);
+    Command command(std::bind_front(RunCreate, std::ref(drill)), step);
+    drill.RunUntil([&] { return command.suspended() || command.ended(); }, 60s);
+    if (command.ended()) break;
+    drill.RunFor(drill.rng().Between(0ms, 5ms));
+    const View view = drill.dr().view();
+    const LogId log = drill.rng().Chance(0.5) ? Drill::kLog : AllLogs(view).back();
+    drill.dr().node(view.OwnerOf(log).node).machine.LosePower();
+    command.Resume();
+    drill.Await("the command's end", [&] { return command.ended(); });
+    ASSERT_TRUE(command.outcome().ok()) << command.outcome().error().what();
+    drill.End();
+  }
+}
+
+TEST(Branches, AreOpenOrGoneAfterEtcdIsLostAtAnyStep) {
+  for (size_t step = 1, ended = 0; ended < 2; step += 2) {
+    Drill drill(WithSmallTables(), step);
+    ended = KillAtStep(drill, RunCreate, step) ? 1 : 0;
+    LoseEtcdAndRecover(drill);
+    EXPECT_TRUE(ended == 0 || FindOpen(drill.dr().view()) != nullptr);
+    if (FindOpen(drill.dr().view()) == nullptr) drill.Create();
+    drill.Use(FindOpen(drill.dr().view())->LogFor(Drill::kLog));
+    const bool dropped = KillAtStep(drill, RunDrop, step);
+    ended += dropped ? 1 : 0;
+    LoseEtcdAndRecover(drill);
+    EXPECT_FALSE(dropped && FindOpen(drill.dr().view()) != nullptr);
+    drill.End();
+  }
+}
+
+TEST(Branches, KeepTheirWritesIfOnlyTheirOwnLogsKnewThatTheyWereOpen) {
+  Drill drill;
+  Console console(drill.dr());
+  BranchOrder order{.name = "drill"};
+  *drill.Attempt(console.Refresh());
+  for (auto logs = drill.Attempt(console.DescribeLogs()); const LogDescription& log : *logs) {
+    order.points.push_back({log.end.position, log.history.IdAt(log.end.position)});
+  }
+  const Branch branch = *drill.Attempt(MakeBranch(console, order));
+  drill.intercept = [](const Drill::Message& message) {
+    if (message.method != AppendBlocks::kMethod || message.to.site != "dr") return Drill::Fate{};
+    const CopyId copy = Unpack<AppendBlocks>(message.request).copy;
+    return Drill::Fate{.lost = Raw(copy.log) < 2 && copy.kind == StreamKind::kDirectory};
+  };
+  *drill.Attempt(OpenBranch(console, branch));
+  const Position last = drill.Use(branch.LogFor(Drill::kLog));
+  CutPower(AllOf(drill.dr()));
+  drill.intercept = nullptr;
+  drill.dr().BootStopped();
+  LoseEtcdAndRecover(drill);
+  EXPECT_TRUE(drill.dr().view().settings.TakesEntries());
+  EXPECT_GT(drill.Use(branch.LogFor(Drill::kLog)), last);
+  drill.End();
+}
+
+TEST(Branches, GoOnThroughPromotionRejoinAndReseed) {
+  Drill drill;
+  const LogId log = drill.Create();
+  drill.Use(log);
+  const auto hand_to = [&](Site& to, Site& from, bool reseed) {
+    drill.user.Complete("promote", [&] { return drill.user.Promote(to, false); });
+    drill.Use(log);
+    drill.user.Complete("rejoin", [&] { return drill.user.Rejoin(from, to, reseed); });
+    drill.Finish(to);
+    drill.Reopen(log);
+    drill.Use(log, 1);
+  };
+  hand_to(drill.dr(), drill.primary(), false);
+  hand_to(drill.primary(), drill.dr(), true);
+  drill.End();
+}
+
+// Their logs have the same ids.
+TEST(Branches, OfTwoSitesNeverMeet) {
+  Drill drill;
+  const LogId log = drill.Create(drill.primary());
+  drill.user.Complete("switchover",
+                      [&] { return drill.user.Switchover(drill.primary(), drill.dr()); });
+  ASSERT_EQ(drill.Create(), log);
+  drill.RunFor(2s);
+  AwaitAnswer(drill, drill.primary(), log, kReadThenWrite);
+  drill.End(drill.dr());
+}
+
+TEST(Branches, AnOwnerThatSleptThroughADropAnswersNobody) {
+  Drill drill;
+  const LogId old = drill.Create();
+  drill.Use(old);
+  Node& sleeper = drill.OwnerOf(old);
+  sleeper.machine.Pause();
+  ASSERT_TRUE(drill.Drop().ok());
+  drill.AwaitWatermark(drill.Write(5));
+  const LogId next = drill.Create();
+  ASSERT_EQ(OwnerKey(next), OwnerKey(old));
+  drill.Use(next);
+  Gather<Position> requests;
+  for (const auto request : {kRead, kBlindWrite}) {
+    requests.Add(0, drill.clients().Send(drill.dr(), sleeper, old, request));
+  }
+  sleeper.machine.Resume();
+  while (requests.pending() > 0) {
+    EXPECT_FALSE(drill.Attempt(requests.Next())->value().result.ok());
+  }
+  drill.End();
+}
+
+TEST(Branches, GetNoSpaceWhileTheMirrorStillHasSome) {
+  Drill drill;
+  const LogId log = drill.Create();
+  drill.Use(log);
+  for (Node& node : drill.dr().nodes()) {
+    sim::Drive& drive = node.machine.drive();
+    drive.capacity = drive.UsedBytes() + drill.plan().options.blocks.disk_reserve + 256 * kKiB;
+  }
+  drill.Await("a refusal", [&] {
+    for (int write = 0; write < 20; ++write) {
+      if (drill.Attempt(drill.clients().Send(drill.dr(), log, kBlindWrite)).Is(Fault::kNoSpace)) {
+        return true;
+      }
+    }
+    return false;
+  });
+  EXPECT_TRUE(std::ranges::none_of(drill.dr().view().members,
+                                   [](const auto& node) { return node.second.Full(); }));
+  drill.AwaitWatermark(drill.Write(5));
+  drill.Use(log, 0);
+  ASSERT_TRUE(drill.Drop().ok());
+  drill.End();
+}
+
+TEST(Branches, LostDataOfOneStopsNeitherTheMirrorNorTheDrop) {
+  Drill drill;
+  const LogId log = drill.Create();
+  drill.Use(log);
+  const DeleteCopies loss{Epoch{UINT64_MAX}, {StateOf(drill, drill.dr(), log).open->id}};
+  for (Node& node : drill.dr().nodes()) {
+    *drill.Attempt(drill.dr().admin().network().Call(AnyoneAt(node.machine.address()), loss));
+  }
+  for (Node& node : drill.dr().nodes()) {
+    drill.dr().Boot(node);
+  }
+  drill.RunFor(20s);
+  EXPECT_EQ(drill.dr().Owner(log), nullptr);
+  drill.AwaitWatermark(drill.Write(5));
+  ASSERT_TRUE(drill.Drop().ok());
+  drill.End();
+}
+
+TEST(Branches, TimeRunsOnFromTheFork) {
+  for (const char* name : {"dr", "primary"}) {
+    Plan plan = TwoLogs();
+    plan.options.open_log.retention = 1h;
+    Clocks clocks(plan);
+    Site& site = clocks.site(name);
+    clocks.SetFor(clocks.primary(), "lease", 60s);
+    clocks.RunFor(2s);
+    Console console(site);
+    BranchOrder order{.name = "past"};
+    *clocks.Attempt(console.Refresh());
+    for (auto logs = clocks.Attempt(console.DescribeLogs()); const LogDescription& log : *logs) {
+      order.points.push_back({log.end.position, log.history.IdAt(log.end.position)});
+    }
+    clocks.RunFor(2min);
+    ASSERT_FALSE(clocks.Has(site, "lease"));
+    const Branch branch = *clocks.Attempt(MakeBranch(console, order));
+    *clocks.Attempt(OpenBranch(console, branch));
+    const LogId log = branch.LogFor(Clocks::kLog);
+    const auto has_lease = [&] {
+      bool has = false;
+      const auto job = std::make_shared<FunctionJob>(
+          [&](Transaction& data) { has = data.Get("lease").type != Transaction::Type::kNone; });
+      Node& owner = *site.Owner(log);
+      *clocks.Attempt(owner.machine.Call(Perform(owner, job, false, log)));
+      return has;
+    };
+    EXPECT_TRUE(has_lease());
+    clocks.RunFor(55s);
+    EXPECT_TRUE(has_lease());
+    clocks.RunFor(5s);
+    EXPECT_FALSE(has_lease());
+  }
+}
+
+}  // namespace
+}  // namespace harbor::simulate
