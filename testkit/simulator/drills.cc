@@ -43,13 +43,13 @@ Task<> RequireNoCopies(Site& site) {
 Task<Branch> Drills::Create(Site& site, harbor::Site& console, std::string name,
                             Position most_back) {
   co_await console.Refresh();
-  BranchOrder order{.name = std::move(name), .moment_ms = WallNow()};
+  BranchOrder order{.name = std::move(name), .moment = {WallNow()}};
   const std::vector<LogDescription> logs = co_await console.DescribeLogs();
   for (const LogId id : deployment_.logs()) {
     const LogDescription& log = logs[Raw(id)];
     Position position = std::min(log.end.position, site.ledger(id).timeline()->last());
     position -= std::min<Position>(position, deployment_.rng().Between(0, most_back));
-    order.points.push_back({position, log.history.IdAt(position)});
+    order.moment.points.push_back({position, log.history.IdAt(position)});
   }
   const Branch branch = co_await MakeBranch(console, std::move(order));
   co_await OpenBranch(console, branch);

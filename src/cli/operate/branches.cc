@@ -27,7 +27,7 @@ Task<Branch> Record(Site& site, const BranchOrder& order) {
     const Branch* named = settings.branches.Named(order.name);
     if (added && named != nullptr && Pack(*named) == Pack(*added)) return;
     added = settings.branches.Add(
-        {.name = order.name, .moment_ms = order.moment_ms, .port_offset = order.port_offset},
+        {.name = order.name, .moment_ms = order.moment.date_ms, .port_offset = order.port_offset},
         settings.logs);
   });
   co_return added.value();
@@ -72,11 +72,11 @@ Task<> CreateLogs(Site& site, const Branch& branch) {
 class Filling {
  public:
   Filling(Site& site, const Branch& branch, const BranchOrder& order)
-      : site_(site), branch_(branch), order_(order), left_(order.points.size()) {}
+      : site_(site), branch_(branch), order_(order), left_(order.moment.points.size()) {}
 
   Task<> Run() {
     co_await site_.ForEachLog<Empty>([this](LogId log) {
-      return site_.CallOwner(PinForBranch{log, branch_.number, order_.points.at(Raw(log))});
+      return site_.CallOwner(PinForBranch{log, branch_.number, order_.moment.points.at(Raw(log))});
     });
     co_await CreateLogs(site_, branch_);
     co_await site_.ForEachLog<void>(std::bind_front(&Filling::FillLog, this),
@@ -85,9 +85,10 @@ class Filling {
 
  private:
   Task<> FillLog(LogId parent) {
+    FillBranchLog fill{branch_.LogFor(parent)};
+    if (!order_.moment.log_times_ms.empty()) fill.time_ms = order_.moment.log_times_ms[Raw(parent)];
     uint64_t& left = left_[Raw(parent)];
-    while ((left = co_await site_.CallOwner(FillBranchLog{branch_.LogFor(parent)}, kFillCall)) >
-           0) {
+    while ((left = co_await site_.CallOwner(fill, kFillCall)) > 0) {
       if (order_.progress) order_.progress(std::reduce(left_.begin(), left_.end()));
     }
   }
@@ -134,7 +135,7 @@ Task<> EndUnlessServed(Site& site, const Branch& branch, Stage latest) {
 
 Task<Branch> MakeBranch(Site& site, BranchOrder order) {
   co_await site.Refresh();
-  HARBOR_CHECK(order.points.size() == site.settings().logs);
+  HARBOR_CHECK(order.moment.points.size() == site.settings().logs);
   if (const Branch* named = site.settings().branches.Named(order.name)) {
     const Branch earlier = *named;
     co_await (earlier.stage == Stage::kClosing ? DropBranch(site, earlier)

@@ -3,19 +3,18 @@
 // Makes and drops branches. cluster/members/branch.h has the invariants. Each call may be cut short
 // at any step: dropping then goes on where it stopped, and making starts again.
 
-#include "cli/operate/site.h"
+#include "cli/operate/past_moment.h"
 
 namespace harbor {
 
 struct BranchOrder {
   std::string name;
-  WallMs moment_ms = 0;
-  std::vector<LogPoint> points;  // By log: the last entry that the branch shares with it.
-  uint16_t port_offset = 0;      // With 0 it gets no ports.
+  PastMoment moment;
+  uint16_t port_offset = 0;  // With 0 it gets no ports.
   std::function<void(uint64_t entries_left)> progress;
 };
 
-// Makes a branch whose logs stand at those points. They take no writes and no key expires, so
+// Makes a branch whose logs stand at the moment. They take no writes and no key expires, so
 // requests such as ListRows to `branch.LogFor(log)` read exactly that moment. Replaces a branch of
 // the same name unless that is open. Throws kNotFound if a log no longer has its point. After any
 // error it drops what it has made, if it can.

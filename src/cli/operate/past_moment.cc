@@ -136,6 +136,9 @@ Task<PastMoment> FindPastMoment(Site& site, PastTime time) {
   const Cuts found = co_await search.Run(time);
   PastMoment moment{time.date_ms.value_or(found.cuts[0].date_ms())};
   std::ranges::transform(found.cuts, std::back_inserter(moment.points), &LogCut::point);
+  for (const LogCut& cut : found.cuts) {
+    moment.log_times_ms.push_back(cut.Time().now_ms);
+  }
   co_return moment;
 }
 

@@ -19,6 +19,9 @@ struct PastMoment {
   // False only for the present of a copy that gets no entries. The points are then the logs' ends,
   // which is what a plain promotion keeps.
   bool is_one_moment = true;
+  // For each log, its own time at the moment, by which keys had expired. Empty for the present,
+  // where that is the time of its point.
+  std::vector<WallMs> log_times_ms;
 };
 
 // Invariant: no entry that is kept can have followed one that is not, in any log. The present keeps

@@ -67,9 +67,9 @@ class Create : public Verb {
     }
     const uint16_t offset =
         ChoosePortOffset(site.view(), name_, EtcdPorts(admin.config()), port_offset_);
-    PastMoment moment = co_await FindPastMoment(site, time);
+    const PastMoment moment = co_await FindPastMoment(site, time);
     Progress progress("branch");
-    BranchOrder order{name_, moment.date_ms, std::move(moment.points), offset};
+    BranchOrder order{name_, moment, offset};
     order.progress = [&](uint64_t left) { progress.Show(CountText(left) + " entries to replay"); };
     Branch branch = co_await MakeBranch(site, std::move(order));
     if (Result<> listening = co_await Try(RequireListening(site, branch)); !listening.ok()) {

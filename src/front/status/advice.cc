@@ -84,6 +84,16 @@ void AdviseOnRole(const Report& report, AdviceList& advice) {
                     "If this lasts, run the verb that changed the role again."});
 }
 
+void AdviseOnBranches(const Report& report, AdviceList& advice) {
+  for (const std::string& name : report.branches) {
+    advice.push_back(
+        {report.branches_lack_space ? Severity::kWarning : Severity::kNote, "branch",
+         fmt::format("Branch {} keeps the tables that this cluster has since replaced{}.", name,
+                     report.branches_lack_space ? ", and disks are filling" : ""),
+         "Once it has served, free them with `harbor branch drop`."});
+  }
+}
+
 void AdviseOnLogs(const Report& report, AdviceList& advice) {
   LogGroup unowned;
   LogGroup opening;
@@ -480,6 +490,7 @@ std::vector<Advice> Advise(const Report& report) {
     AdviseOnPeer(report, name, advice);
   }
   AdviseOnDisks(report, advice);
+  AdviseOnBranches(report, advice);
   AdviseOnSlowDisks(report, advice);
   AdviseOnSlowNodes(report, advice);
   advice.splice(advice.end(), AdviseOnClocks(report));

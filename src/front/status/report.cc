@@ -415,6 +415,8 @@ Report BuildReport(const Survey& survey) {
   report.current = IsCurrent(report) && !report.etcd_is_old;
   if (report.source) report.source->lag.current = report.current;
   report.repair = ReportRepair(survey, claims, report.stripes.logs_unsurveyed == 0);
+  std::ranges::transform(settings.branches.all, std::back_inserter(report.branches), &Branch::name);
+  report.branches_lack_space = IsDownTo(survey.view, Headroom::kLow);
   report.history = ReportHistory(survey, std::span(claims).first(settings.logs));
   report.storage = ReportStorage(report.nodes, claims);
   report.storage.exhausted = !HasRoomForDeletes(survey.view);

@@ -176,6 +176,8 @@ struct Report {
   RepairReport repair;
   StorageReport storage;
   HistoryReport history;
+  std::vector<std::string> branches;
+  bool branches_lack_space = false;
   std::vector<NodeReport> nodes;  // By name, with numbers in order.
   std::vector<LogReport> logs;
   std::vector<LogReport> streams;  // Of landing.

@@ -237,6 +237,12 @@ Task<> Applier::ApplyBorrowed(std::vector<RunPtr> runs) {
   co_await InEngine(engine_->Apply(std::move(runs)));
 }
 
+Task<> Applier::PassTime(Applied until) {
+  co_await SnapshotFrom(0);
+  if (applied() != until.position) Fail(Fault::kUnavailable, "its state was opened again");
+  if (engine_->applied().time_ms < until.time_ms) co_await InEngine(engine_->Load({}, until));
+}
+
 Task<> Applier::Load(Rows rows) {
   co_await SnapshotFrom(0);
   co_await InEngine(engine_->Load(std::move(rows), entries_.end()));

@@ -55,6 +55,8 @@ class Applier {
   Task<> Load(Rows rows);
   // For a branch's log that is not whole yet: its parent's entries.
   Task<> ApplyBorrowed(std::vector<RunPtr> runs);
+  // After the last of those. Keys then expire as at that time, unless the state is past it.
+  Task<> PassTime(Applied until);
   // Waits for the compactions that are due, or for some seconds if writes keep bringing more.
   Task<> Settle();
   // As Engine::Reclaim.

@@ -26,7 +26,8 @@ struct FillBranchLog {
   using Reply = uint64_t;
 
   LogId log{};
-  HARBOR_FIELDS(log);
+  WallMs time_ms = 0;  // The log's time at the moment, if that is later than its last entry.
+  HARBOR_FIELDS(log, time_ms);
 };
 
 // The rest go from a branch's log to its parent.

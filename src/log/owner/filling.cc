@@ -60,9 +60,10 @@ Task<uint64_t> Fill(OpenLog& open_log, FillBranchLog request) {
   open_log.context.RequireWritable();
   if (const uint64_t left = co_await ReplaySome(open_log, *fork); left > 0) co_return left;
 
+  co_await open_log.applier.PassTime({fork->position, request.time_ms});
   co_await open_log.applier.Flush();
   const Applied end = (co_await open_log.applier.SnapshotFrom(0))->applied();
-  if (open_log.applier.flushed() != fork->position) {
+  if (open_log.applier.flushed() != fork->position || end.time_ms < request.time_ms) {
     Fail(Fault::kUnavailable, "its state was opened again before all of it was stored");
   }
   HARBOR_CHECK(end.position == fork->position);

@@ -237,11 +237,7 @@ TEST(Branches, AreOpenOrGoneAfterEtcdIsLostAtAnyStep) {
 TEST(Branches, KeepTheirWritesIfOnlyTheirOwnLogsKnewThatTheyWereOpen) {
   Drill drill;
   Console console(drill.dr());
-  BranchOrder order{.name = "drill"};
-  *drill.Attempt(console.Refresh());
-  for (auto logs = drill.Attempt(console.DescribeLogs()); const LogDescription& log : *logs) {
-    order.points.push_back({log.end.position, log.history.IdAt(log.end.position)});
-  }
+  const BranchOrder order{"drill", *drill.Attempt(FindPastMoment(console, {}))};
   const Branch branch = *drill.Attempt(MakeBranch(console, order));
   drill.intercept = [](const Drill::Message& message) {
     if (message.method != AppendBlocks::kMethod || message.to.site != "dr") return Drill::Fate{};
@@ -352,38 +348,41 @@ TEST(Branches, LostDataOfOneStopsNeitherTheMirrorNorTheDrop) {
   drill.End();
 }
 
-TEST(Branches, TimeRunsOnFromTheFork) {
+TEST(Branches, TimeRunsOnFromTheMomentEvenIfNoEntryIsNearIt) {
   for (const char* name : {"dr", "primary"}) {
-    Plan plan = TwoLogs();
+    Plan plan = MakePlan();
     plan.options.open_log.retention = 1h;
     Clocks clocks(plan);
     Site& site = clocks.site(name);
+    clocks.RunFor(30s);
     clocks.SetFor(clocks.primary(), "lease", 60s);
+    clocks.SetFor(clocks.primary(), "lock", 10s);
     clocks.RunFor(2s);
-    Console console(site);
-    BranchOrder order{.name = "past"};
-    *clocks.Attempt(console.Refresh());
-    for (auto logs = clocks.Attempt(console.DescribeLogs()); const LogDescription& log : *logs) {
-      order.points.push_back({log.end.position, log.history.IdAt(log.end.position)});
-    }
+    CutPower(AllOf(clocks.primary()));
+    clocks.RunFor(18s);
+    const WallMs in_the_outage = WallNow();
+    clocks.RunFor(10s);
+    clocks.primary().BootStopped();
     clocks.RunFor(2min);
+    Console console(site);
+    const BranchOrder order{"past", *clocks.Attempt(FindPastMoment(console, {in_the_outage}))};
     ASSERT_FALSE(clocks.Has(site, "lease"));
     const Branch branch = *clocks.Attempt(MakeBranch(console, order));
     *clocks.Attempt(OpenBranch(console, branch));
     const LogId log = branch.LogFor(Clocks::kLog);
-    const auto has_lease = [&] {
+    const auto holds = [&](BytesView key) {
       bool has = false;
       const auto job = std::make_shared<FunctionJob>(
-          [&](Transaction& data) { has = data.Get("lease").type != Transaction::Type::kNone; });
+          [&](Transaction& data) { has = data.Get(key).type != Transaction::Type::kNone; });
       Node& owner = *site.Owner(log);
       *clocks.Attempt(owner.machine.Call(Perform(owner, job, false, log)));
       return has;
     };
-    EXPECT_TRUE(has_lease());
-    clocks.RunFor(55s);
-    EXPECT_TRUE(has_lease());
-    clocks.RunFor(5s);
-    EXPECT_FALSE(has_lease());
+    EXPECT_FALSE(holds("lock"));
+    clocks.RunFor(38s);
+    EXPECT_TRUE(holds("lease"));
+    clocks.RunFor(3s);
+    EXPECT_FALSE(holds("lease"));
   }
 }
 
