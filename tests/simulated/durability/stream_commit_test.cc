@@ -79,6 +79,20 @@ TEST_P(StreamCommit, AnOwnerAndItsStreamAreTakenOverAtTheSameTime) {
   scenario_->Finish();
 }
 
+TEST_P(StreamCommit, AnHeirDoesNotWaitForItsStreamsNewDirectory) {
+  Start();
+  const Position last = WriteToStream();
+  scenario_->intercept = [&](const Message& message) {
+    if (message.method != AppendBlocks::kMethod) return Fate{};
+    const CopyId copy = Unpack<AppendBlocks>(message.request).copy;
+    return Fate{.lost = copy.log == streams_[0] && copy.kind == StreamKind::kDirectory};
+  };
+  EXPECT_LT(TimeToWriteAfterLosing({&scenario_->Owner(site()), &LanderOf(streams_[0])}), 1s);
+  EXPECT_GT(scenario_->ReadAll(site()), last);
+  scenario_->intercept = nullptr;
+  scenario_->Finish();
+}
+
 TEST_P(StreamCommit, ADeadLanderCostsOnlyTheHedge) {
   Start();
   EXPECT_LT(TimeToWriteAfterLosing({&LanderOf(streams_[0])}) / 1ms, 100);
