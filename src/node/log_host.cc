@@ -479,7 +479,11 @@ Position LogHost::Accept(const AcceptLoss& request) {
 Task<> LogHost::WaitIfOpening(LogId log) {
   const Instant give_up = Now() + 1s;
   const auto is_open = [&] { return Find(log) || (held_.contains(log) && held_.at(log).lander); };
-  while (!is_open() && view().OwnerOf(log).node == self() && Now() < give_up) {
+  const auto is_stale = [&] {
+    return held_.contains(log) && held_.at(log).context &&
+           held_.at(log).context->standing.Is<Standing::Stale>();
+  };
+  while (!is_open() && !is_stale() && view().OwnerOf(log).node == self() && Now() < give_up) {
     co_await changed_.Wait(give_up);
   }
 }

@@ -212,11 +212,13 @@ Task<EntryPage> ReadEntries(OpenLog& open_log, ReadLogEntries request) {
     const UnsureKeys& unsure = open_log.context.unsure;
     const Position last = runs->empty() ? open_log.entries.last() : runs->back()->last;
     reply.history = history.Part(std::min(reply.first, last), last);
-    for (const RunPtr& run : *runs) {
-      if (request.sure_only && unsure.SureThrough(run->last) < run->last) {
+    const Position shown = request.sure_only ? unsure.SureThrough(last) : last;
+    for (RunPtr run : *runs) {
+      if (run->first > shown) {
         if (reply.entries.empty()) unsure.RequireNone();
         break;
       }
+      run = Slice(run, run->first, shown);
       reply.entries += run->entries;
       reply.last_term = history.IdAt(run->last);
     }
