@@ -15,6 +15,7 @@
   logs       mixed, with 320 logs
   busy       4 + 16 nodes and 40 logs, at 50,000 a second on each node
   promoted   4 logs at 50,000 a second on 18 nodes, and then on their standby, once promoted
+  branch     healthy, with and without a branch at a tenth of the load; the time to make one
   many       400 + 200 nodes at 100,000 a second, with one lost
   thousand   each node's work among 100 and 1,000 nodes; then each site loses a failure domain
   rate       one log with 2,048 and 16,000 writes in flight, beside Valkey and Kvrocks
@@ -231,6 +232,45 @@ class Rows:
         with self.pair(20, 40, 100_000) as pair:
             yield from lag_figures(pair.load(self.options.seconds))
 
+    def branch(self) -> Figures:
+        def create(*at: str) -> tuple[str, float]:
+            began = time.time()
+            made = json.loads(pair.rig.verb("dr", "branch", "create", "drill", "--json", *at))
+            return made["addresses"][0], time.time() - began
+
+        def time_to_create(*at: str) -> float:
+            took = create(*at)[1]
+            pair.rig.verb("dr", "branch", "drop", "drill")
+            return took
+
+        def drill(address: str, start: float) -> None:
+            pair.rig.run_bench("--server", address, "--rate", pair.rate // 10, "--seconds", seconds,
+                               "--start-at", f"{start:.3f}", "--lag", "none")
+
+        def lag(run: Json) -> float:
+            require(run["kept_up"], "the load is acknowledged in time")
+            return float(run["worst_lag_ms"]["p99"])
+
+        seconds = self.options.seconds
+        with self.pair(20, 40, 100_000, fill=False) as pair:
+            for tenths in (1, 9):
+                writes = round(tenths * self.options.fill * 1e5 * pair.rig.setup.logs)
+                pair.rig.bench("primary", "--rate", 0, "--requests", writes)
+                yield (f"seconds to make one after {writes:,} more writes",
+                       " ".join(f"{time_to_create():.1f}" for _ in range(3)))
+            alone, beside = [], []
+            for _ in range(3):
+                alone.append(lag(pair.load(seconds)))
+                beside.append(lag(pair.load(seconds, meddle=partial(drill, create()[0]))))
+                pair.rig.verb("dr", "branch", "drop", "drill")
+            yield "worst log's lag p99 alone, ms", " ".join(f"{ms:.0f}" for ms in alone)
+            yield "beside a branch", " ".join(f"{ms:.0f}" for ms in beside)
+            took: list[float] = []
+            for at in ([], ["--at", f"{5 * seconds}s"]):
+                run = pair.load(10, meddle=lambda start: took.append(time_to_create(*at)))
+                yield f"seconds to make one under load {' '.join(at)}", took[-1]
+                yield f"lag meanwhile {' '.join(at)}, max ms", run["worst_lag_ms"]["max"]
+
     def stutter(self) -> Figures:
         with self.pair(20, 40, 100_000) as pair:
             yield from self.stutter_in(pair, pair.load(self.options.seconds))
@@ -420,7 +460,7 @@ class Rows:
 
 def main() -> None:
     rows = ["healthy", "stutter", "kill", "pause", "faults", "overload", "cpu", "mixed", "logs",
-            "busy", "promoted", "many", "thousand", "rate", "single", "light"]
+            "busy", "promoted", "branch", "many", "thousand", "rate", "single", "light"]
     victims = ["primary-owner", "primary-lander", "dr-owner", "lander", "dr-holder"]
     parser = common_options(__doc__, rows, seconds=90)
     add = parser.add_argument

@@ -79,8 +79,25 @@ class Demo:
              f"and {history / 1e6:.1f} MB of history")
         return int(run["acknowledged_per_second"])
 
+    def drill(self) -> None:
+        step("3. Drilling on a branch of DR, while the mirror goes on")
+        began = time.monotonic()
+        branch = self.report("branch", "create", "-c", self.dr, "drill")
+        note(f"created          in {time.monotonic() - began:.1f} s, at {branch['addresses'][0]}")
+        bench = ["bench", "--server", branch["addresses"][0]]
+        record = self.folder / "drill.record"
+        self.pair.harbor(*bench, "--rate", self.rate // 10, "--seconds", self.seconds / 5,
+                         "--lag", "none", "--record", record)
+        old = self.report(*bench, "--check", self.records[0])
+        new = self.report(*bench, "--check", record, "--acknowledged")
+        note(f"checked          {old['writes_checked']:,} mirrored writes on it, and "
+             f"{new['writes_checked']:,} of its own")
+        self.pair.harbor("branch", "drop", "-c", self.dr, "drill")
+        self.pair.harbor("verify", "-c", self.primary, "--peer", "dr")
+        note("dropped          and DR still equals the primary")
+
     def disaster(self) -> None:
-        step(f"3. Under the same load, losing the whole primary and {LOST_DR_NODES} DR disks")
+        step(f"4. Under the same load, losing the whole primary and {LOST_DR_NODES} DR disks")
         owners = {log["owner"] for log in self.report("status", "-c", self.dr)["logs"]}
         # The nodes that own the logs are the worst ones to lose.
         lost = sorted(self.pair.names("dr"), key=lambda name: name not in owners)[:LOST_DR_NODES]
@@ -109,13 +126,13 @@ class Demo:
         return sum(check["writes_checked"] for check in checks)
 
     def check(self) -> int:
-        step("4. Reading back from DR every write at or below a watermark")
+        step("5. Reading back from DR every write at or below a watermark")
         writes = self.writes_in_dr()
         note(f"checked          {writes:,} writes: none missing, none wrong")
         return writes
 
     def promote(self) -> None:
-        step("5. Promoting DR, and writing to it")
+        step("6. Promoting DR, and writing to it")
         began = time.monotonic()
         self.pair.harbor("promote", "-c", self.dr, "--yes")
         note(f"promoted         in {time.monotonic() - began:.1f} s")
@@ -128,6 +145,7 @@ class Demo:
     def run(self, base_port: int) -> None:
         self.start(base_port)
         rate = self.mirror()
+        self.drill()
         self.disaster()
         writes = self.check()
         self.promote()

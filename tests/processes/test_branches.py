@@ -52,8 +52,9 @@ def test_a_drill_beside_the_mirror(start_pair):
         assert drill.call("WAIT", 1, 0, key=KEYS[0]) == 0
         for address in addresses:
             with Connection(address) as node:
-                shown = {f"{row[2][0].decode()}:{row[2][1]}" for row in node.call("CLUSTER", "SLOTS")}
-                assert shown <= set(addresses)
+                slots = node.call("CLUSTER", "SLOTS")
+            shown = {f"{row[2][0].decode()}:{row[2][1]}" for row in slots}
+            assert shown <= set(addresses)
         assert not set(addresses) & {node["client"] for node in pair.processes(kind="node")}
 
         owners = {log["owner"] for log in pair.status("dr")["logs"][:2]}
@@ -71,6 +72,7 @@ def test_a_drill_beside_the_mirror(start_pair):
     assert holds(pair.client("dr"), b"new ") and holds(pair.client("primary"), b"new ")
     assert [pair.status(name)["role"] for name in ("primary", "dr")] == ["primary", "standby"]
     assert "already a branch" in run("branch", "create", "drill", expect=1).stderr
+    assert [advice["topic"] for advice in pair.status("dr")["advice"]].count("branch") == 2
 
     for name in ("drill", "past"):
         run("branch", "drop", name)
