@@ -59,7 +59,8 @@ def test_machines_run_from_their_exported_files(init_site, tmp_path):
     primary = init_site("primary", "--role", "primary", "--secure", "--peer", dr.config,
                         "--hosts", *hosts)
     password_file = tmp_path / "password"
-    primary.run("user", "add", "app", "--access", "read-write", "--password-file", password_file)
+    primary.run("user", "add", "app", "--access", "read-write", "--local",
+                "--password-file", password_file)
     dr.run("user", "add", "app", "--access", "read-only", "--password-file", password_file)
 
     for site in (dr, primary):
