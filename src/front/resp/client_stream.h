@@ -27,6 +27,7 @@ class ClientStream {
   ClientStream(const ClientStream&) = delete;
 
   Socket& socket() { return socket_; }
+  bool has_tls() const { return ssl_ != nullptr; }
   void Handshake(Handler done);
   // Calls `ready` once Read is worth trying.
   void AwaitInput(std::function<void(const ErrorCode&)> ready);

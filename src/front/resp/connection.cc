@@ -97,7 +97,7 @@ void Connection::Read() {
   reading_ = true;
   last_progress_ = Now();
   // A client that awaits each reply has sent nothing yet, so trying would waste a system call.
-  if (!pipelines_) return AwaitInput();
+  if (!pipelines_ || drained_) return AwaitInput();
   asio::post(socket_.get_executor(), [this, self = shared_from_this()] { TakeInput(); });
 }
 
@@ -111,8 +111,8 @@ void Connection::TakeInput() {
   if (closed_) return;
   constexpr size_t kMost = ClientStream::kMostReadBytes;
   error_code error;
-  const BytesView input =
-      stream_.Read(session_ ? std::min(session_->InputRoom(), kMost) : kMost, error);
+  const size_t limit = session_ ? std::min(session_->InputRoom(), kMost) : kMost;
+  const BytesView input = stream_.Read(limit, error);
   if (error == asio::error::would_block) return AwaitInput();
   reading_ = false;
   if (lingering_since_) return error ? Close() : Read();
@@ -126,7 +126,10 @@ void Connection::TakeInput() {
   paced_bytes_ += input.size();
   pipelines_ = !session_->idle();
   session_->Feed(input);
+  // TLS gives one record at a time.
+  drained_ = !stream_.has_tls() && input.size() < limit;
   Turn();
+  drained_ = false;
 }
 
 void Connection::Write() {

@@ -48,6 +48,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   size_t output_sent_ = 0;
   bool woken_ = false;
   bool reading_ = false;
+  bool drained_ = false;               // The read just now left nothing in the socket.
   bool pipelines_ = false;             // Its last input came while a request was unanswered.
   std::optional<Loop::TimerId> rest_;  // Until it reads again.
   bool closed_ = false;

@@ -45,7 +45,9 @@ class CommitTick {
   Duration Period() const;
   bool stretched() const { return load_->paced_batches > 0 && Period() > shortest_; }
   // Whether the next batch is unlikely to start before its tick, and can take jobs that come then.
-  bool awaits_tick() const { return stretched() && !was_full_ && !Fetches(); }
+  bool awaits_tick() const { return stretched() && !was_full_; }
+  // How long before the tick those must come, so that their rows are fetched by then.
+  Duration FetchLead() const { return Fetches() ? Period() / 4 : 0s; }
   // Call it as soon as a job is ready.
   Instant Due(size_t waiting_bytes);
 

@@ -174,10 +174,12 @@ TEST_F(Committing, ClientsThatAwaitTheirRepliesSeldomGetALongTick) {
   RunBatches(tick, 200, 5ms);
   EXPECT_EQ(tick.Period(), 16ms);
   EXPECT_TRUE(tick.awaits_tick());
-  // Their rows are fetched while they wait, so their connections must still be read.
+  EXPECT_EQ(tick.FetchLead(), 0s);
+  // Their rows are fetched while they wait, so their connections must be read sooner.
   tick.NoteFetch();
   EXPECT_EQ(tick.Period(), 16ms);
-  EXPECT_FALSE(tick.awaits_tick());
+  EXPECT_TRUE(tick.awaits_tick());
+  EXPECT_EQ(tick.FetchLead(), 4ms);
 }
 
 }  // namespace

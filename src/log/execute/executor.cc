@@ -92,7 +92,7 @@ Future<Position> Executor::Submit(std::shared_ptr<Job> job) {
   const Future<Position> done = fetcher_.Add(job);
   if (!fetcher_.empty()) tick_.NoteFetch();
   if (tick_.awaits_tick() && waiting_.bytes() < CommitTick::kEnoughBytes) {
-    job->starts_at = tick_.Due(0);
+    job->starts_at = tick_.Due(0) - tick_.FetchLead();
     input_held_ = true;
   }
   return done;

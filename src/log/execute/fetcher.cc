@@ -60,7 +60,11 @@ Future<Position> Fetcher::Add(std::shared_ptr<Job> job) {
   std::deque<Held>& own = senders_[sender];
   const bool express = own.empty() && waiting.bytes() <= kMostExpressJobBytes;
   Held& held = own.emplace_back(std::move(waiting), !reads, express);
-  if (reads) {
+  if (reads && senders_.size() == 1 && own.size() == 1 && held.waiting.bytes() <= kMostLoopBytes) {
+    // If its rows are all in memory, it is ready before this returns.
+    cold_.OpenGroup(/*express=*/false).Add(held);
+    StartReading();
+  } else if (reads) {
     arrived_.OpenGroup(held.express).Add(held);
     if (looking_.size() < std::min(arrived_.size(), kLooksAtOnce)) looking_.Spawn(LookInCaches());
   }
