@@ -116,8 +116,7 @@ Task<> BatchSender::GatherBatch(Instant last_sent) {
   if (Now() < earliest) co_await SleepUntil(earliest);
   if (was_idle || tick == 0s) co_return;
 
-  const Duration date = cluster_.clock().FineSteady() + 1ms * cluster_.clock().DateLeadMs();
-  const Instant latest = Now() + interval - date % interval;
+  const Instant latest = link_.NextTick(interval);
   while (Now() < latest && gathered() < std::min(kSmallBatchBytes, FullBatchBytes())) {
     co_await open_log_.entries.grew().Wait(latest);
   }

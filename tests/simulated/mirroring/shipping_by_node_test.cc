@@ -75,5 +75,23 @@ TEST(ShippingByNode, ABatchThatIsRefusedInABundleDoesNotCount) {
   scenario.Finish();
 }
 
+TEST(ShippingByNode, GrantsMoveToTheNewStreamsOfAStandbyThatGrows) {
+  constexpr LogId kThirdStream{kFirstLandingStream + 2};
+  Scenario scenario(PairOf(12, 16, 36));
+  AwaitMirrored(scenario, scenario.primary());
+  scenario.clients().Start(5ms);
+  ASSERT_EQ(ExistingStreams(scenario.dr().view()).size(), 2);
+  scenario.RunFor(1s);
+  bool is_used = false;
+  scenario.intercept = [&](const Message& message) {
+    is_used |=
+        message.method == Land::kMethod && Unpack<Land>(message.request).stream == kThirdStream;
+    return Fate{};
+  };
+  scenario.dr().AddNode();
+  EXPECT_TRUE(scenario.RunUntil([&] { return is_used; }, 5s));
+  scenario.Finish();
+}
+
 }  // namespace
 }  // namespace harbor::simulate

@@ -305,15 +305,18 @@ TEST(Shipping, LagGrowsWhenThePeerWasNeverReached) {
   Scenario scenario;
   // The peer has to answer once, before the primary creates its log.
   bool is_cut = false;
-  scenario.intercept = [&](const Message& /*message*/) {
+  sim::Etcd& etcd = scenario.primary().etcd();
+  const auto watcher = etcd.on_commit;
+  etcd.on_commit = [&](const MetaStore::Transaction& transaction) {
+    if (watcher) watcher(transaction);
     if (!is_cut && scenario.primary().view().settings.TakesWrites()) {
       EXPECT_EQ(scenario.primary().view().OwnerOf(Scenario::kLog).epoch, Epoch{});
       scenario.world().fabric().Cut("primary", "dr");
       is_cut = true;
     }
-    return Fate{};
   };
   scenario.Await("founding", [&] { return is_cut; });
+  etcd.on_commit = watcher;
   scenario.Write();
   scenario.RunFor(20s);
   const PeerStatus peer = scenario.Status(scenario.primary()).peers["dr"];
