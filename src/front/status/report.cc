@@ -349,6 +349,8 @@ HistoryReport ReportHistory(const Survey& survey, std::span<const Holding> logs)
 bool IsCurrent(const Report& report) {
   if (report.stripes.unreadable > 0u) return false;
   if (report.source) {
+    // Reads and a promotion need the streams too.
+    if (!std::ranges::all_of(report.streams, &LogReport::open)) return false;
     return report.source->lag.current && report.source->backlog_ms <= kCurrentWithinMs;
   }
   const auto current = [](const auto& peer) { return peer.second.lag.current; };

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cluster/members/landing_streams.h"
 #include "front/status/complaints.h"
 #include "front/status/json.h"
 #include "front/status/screen.h"
@@ -97,6 +98,18 @@ TEST_F(ReportTest, ACopyWithAnUnreadableStripeIsNowhereCalledCurrent) {
   Log(2).health.stripes_by_lost = {10, 0, 0, 0, 0, 1};
   EXPECT_EQ(Status()["source"]["current"], false);
   EXPECT_HAS(ReportScreen(BuildReport(survey_), false), "This copy   NOT CURRENT");
+}
+
+TEST_F(ReportTest, ACopyWithAStreamThatIsNotOpenIsNotCurrentNorReadyForPromotion) {
+  MakeStandby();
+  const LogId stream{kFirstLandingStream};
+  Put(survey_.view, OwnerKey(stream), Owner{Node(2), Epoch{1}});
+  std::vector<LogStatus>& held = survey_.readings.at(Node(2)).status.streams;
+  held.push_back({.id = stream, .epoch = Epoch{1}});
+  EXPECT_EQ(Status()["current"], false);
+  EXPECT_HAS(ReportScreen(BuildReport(survey_), false), "Promotion   would wait");
+  held.back().open = true;
+  EXPECT_EQ(Status()["current"], true);
 }
 
 TEST_F(ReportTest, LogOfASilentOwnerIsUnknownAndNeverZero) {

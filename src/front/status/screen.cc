@@ -100,7 +100,8 @@ std::string PromotionText(const Report& report) {
   if (any_log([](const LogReport& log) { return log.writable == false; })) {
     return "not possible until enough nodes are up";
   }
-  if (!source.backlog_ms || any_log([](const LogReport& log) { return log.problem.has_value(); })) {
+  if (!source.backlog_ms || any_log([](const LogReport& log) { return log.problem.has_value(); }) ||
+      !std::ranges::all_of(report.streams, &LogReport::open)) {
     return "would wait for the logs that are not served, or cannot commit";
   }
   if (*source.backlog_ms < 1000) return "would serve at once, if the primary is lost";

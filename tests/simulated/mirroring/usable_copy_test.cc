@@ -126,6 +126,23 @@ TEST_F(UsableCopy, NothingNewIsConfirmedWhileTooManyHoldersOfATableAreDown) {
   scenario_.Finish();
 }
 
+TEST_F(UsableCopy, NothingNewIsConfirmedWhileOneGrantedStreamCannotBeOpened) {
+  WriteAndReadFor(3s);
+  const std::vector<LogId> granted =
+      scenario_.monitor().grants(dr_).GrantOf(Scenario::kLog).streams;
+  ASSERT_EQ(granted.size(), 2);
+  const LogId stream = granted.back();
+  scenario_.intercept = [stream](const Scenario::Message& message) {
+    return Scenario::Fate{.lost = message.method == FenceLog::kMethod &&
+                                  Unpack<FenceLog>(message.request).copy.log == stream};
+  };
+  dr_.node(dr_.view().OwnerOf(stream).node).machine.Crash();
+  WriteAndReadFor(6s);
+  ExpectNoConfirmations();
+  EXPECT_GT(scenario_.Watermark(), 0) << "what was confirmed is not lost";
+  scenario_.Finish();
+}
+
 TEST_F(UsableCopy, AnHeirChecksWhatAnEarlierOwnerFoundUnreadable) {
   const Extent extent = ATable();
   const std::string name = fmt::format("/{}-{}.", Raw(extent.id.epoch), extent.id.serial);
