@@ -21,6 +21,7 @@ class StreamCommitTest : public testing::TestWithParam<Code> {
     plan.options.open_log.store_interval = 15s;
     plan.options.open_log.heartbeat_interval = 24h;
     plan.options.open_log.extent_bytes = kMiB;
+    plan.expiring_share = 0;  // No expiry can be committed below full width.
     return plan;
   }
   static Plan WithSpareNodes(size_t spare) {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "testkit/simulator/faults.h"
 
 namespace harbor::simulate {
@@ -66,6 +68,11 @@ void Faults::InterceptLanding(const sim::Fabric::Message& message, sim::Fabric::
            !(lands && stranded->second == other.name);
   };
   fate.lost |= is_stranded(message.from, message.to) || is_stranded(message.to, message.from);
+  // The heir's next grant would close the stranded owner's, even if its takeover had not.
+  if (message.method == Collect::kMethod && !stranded_.contains(message.from.name) &&
+      std::ranges::count(stranded_ | std::views::values, message.to.name) > 0) {
+    fate.lost |= !Unpack<Collect>(message.request).linearizable;
+  }
 
   const auto disturbed = disturbed_landing_.find(message.to.site);
   if (!lands || disturbed == disturbed_landing_.end() || !rng_.Chance(disturbed->second)) return;

@@ -9,10 +9,13 @@ using enum Clients::Request;
 
 class StreamCommit : public StreamCommitTest {
  protected:
-  // Whether a message is lost to a node that reaches nothing but this stream.
+  // Whether a message is lost to a node that reaches nothing but this stream. An heir's next grant
+  // would close that node's too, so only the takeover's own request gets through.
   static bool IsBeyondReach(const Message& message, const Node& node, LogId stream) {
     const bool crosses = (message.from.name == node.name()) != (message.to.name == node.name());
-    return crosses && !Appends(message, stream) && !Collects(message, stream) &&
+    if (!crosses)
+      return Collects(message, stream) && !Unpack<Collect>(message.request).linearizable;
+    return !Appends(message, stream) && !Collects(message, stream) &&
            message.method != Remind::kMethod;
   }
 
@@ -113,6 +116,8 @@ TEST_P(StreamCommit, ADeposedOwnerCannotOpenItsGrantAtALanderThatKnowsNoHeir) {
   Start();
   const LogId stream = streams_[0];
   Node& old = StrandOwnerWith(stream);
+  // Once it has found that it lacks nodes, it does not try.
+  old.machine.Pause();
   AwaitHeirOf(old);
   size_t answers = 0;
   scenario_->intercept = [&](const Message& message) {
@@ -128,7 +133,7 @@ TEST_P(StreamCommit, ADeposedOwnerCannotOpenItsGrantAtALanderThatKnowsNoHeir) {
       {.put = {{OwnerKey(stream), PackMeta(Owner{lander.id(), Epoch{Raw(epoch) + 1}})}}});
   scenario_->RunFor(2s);
   scenario_->Write();
-  answers = 0;
+  old.machine.Resume();
   const Remind remind{kLog, stream};
   *scenario_->Attempt(site().admin().network().Call(AnyoneAt(old.machine.address()), remind));
   scenario_->Await("a word with the new lander", [&] { return answers > 0; });
@@ -167,24 +172,30 @@ TEST_P(StreamCommit, ABatchThatIsCommittedAfterTheHeirHasCollectedJoinsNoLaterTe
     if (IsBeyondReach(message, old, stream)) return Fate{.lost = true};
     const bool asks = Collects(message, stream) && Unpack<Collect>(message.request).linearizable;
     heir_asks |= asks;
-    if (asks && message.reply == nullptr) return Fate{.delay = 50ms};
+    if (asks && message.reply == nullptr) return Fate{.delay = 8ms};
     const bool commits =
         AppendsEntries(message) && Unpack<AppendBlocks>(message.request).copy.log == stream;
-    return Fate{.delay = commits ? 100ms : 0ms};
+    return Fate{.delay = commits ? 15ms : 0ms};
   };
   ASSERT_TRUE(scenario_->RunUntil([&] { return heir_asks; }, 30s));
   const size_t writes = Writes();
   const Position before = scenario_->monitor().FullWidthThrough(site(), kLog);
   const Future<Position> late = scenario_->Begin(site(), old, kBlindWrite);
+  // So that the batch reaches past the heir's first write.
+  for (int more = 0; more < 4; ++more) {
+    scenario_->Begin(site(), old, kBlindWrite);
+  }
   scenario_->RunFor(1s);
-  EXPECT_GT(scenario_->monitor().FullWidthThrough(site(), kLog), before);
+  EXPECT_GT(scenario_->monitor().FullWidthThrough(site(), kLog), before + 2);
   Reconnect();
   EXPECT_TRUE(scenario_->Attempt(late.Get()).Is(Fault::kUnknownOutcome));
+  scenario_->Write();
+  scenario_->Await("the heir's grant", [&] { return grants().GrantOf(kLog).is_own(); });
   // The next lander reads that batch again.
   CutAllPower();
   site().BootStopped();
   scenario_->ReadAll(site());
-  EXPECT_EQ(Writes(), writes);
+  EXPECT_EQ(Writes(), writes + 1);
   scenario_->Finish();
 }
 

@@ -52,7 +52,8 @@ struct Cost {
 // A site in ten racks, whose costs are counted.
 class CountedSite : public Scenario {
  public:
-  CountedSite(size_t nodes, NodeTreeShape relays) : Scenario(PlanFor(nodes, relays)) {
+  CountedSite(size_t nodes, NodeTreeShape relays, bool lands)
+      : Scenario(lands ? PlanFor(nodes, relays) : InOwnStripes(PlanFor(nodes, relays))) {
     intercept = [this](const Message& message) {
       if (message.reply != nullptr) return Fate{};
       cost_.connections += connected_.emplace(message.from.number, message.to.number).second;
@@ -117,8 +118,8 @@ struct Costs {
   Cost start, restart, death, rack;
 };
 
-Costs CostsOf(size_t nodes, NodeTreeShape relays) {
-  CountedSite site(nodes, relays);
+Costs CostsOf(size_t nodes, NodeTreeShape relays, bool lands) {
+  CountedSite site(nodes, relays, lands);
   return {site.Count("start"), site.Restart(), site.LoseANode(), site.LoseARack()};
 }
 
@@ -129,18 +130,22 @@ TEST(LargeStart, NothingGrowsMuchFasterThanTheSite) {
   const size_t nodes = asked != nullptr ? std::stoul(asked) : 240;
   // etcd's work levels off once every root has children.
   const NodeTreeShape relays = asked != nullptr ? CoreOptions().relays : NodeTreeShape{4, 8};
-  const Costs small = CostsOf(nodes / kFactor, relays);
-  const Costs large = CostsOf(nodes, relays);
-  const double most = std::pow(kFactor, 1.2);
-  for (const auto event : {&Costs::start, &Costs::restart, &Costs::rack}) {
-    const auto& [few, many] = std::tie(small.*event, large.*event);
-    EXPECT_LE(many.connections, most * few.connections);
-    EXPECT_LE(many.all_calls(), most * few.all_calls());
-    EXPECT_LE(many.etcd_calls, most * few.etcd_calls);
-    EXPECT_LE(many.etcd_records, most * few.etcd_records);
+  const Costs plain = CostsOf(nodes / kFactor, relays, /*lands=*/false);
+  for (const bool lands : {false, true}) {
+    const Costs small = lands ? CostsOf(nodes / kFactor, relays, lands) : plain;
+    const Costs large = CostsOf(nodes, relays, lands);
+    const double most = std::pow(kFactor, 1.2);
+    for (const auto event : {&Costs::start, &Costs::restart, &Costs::rack}) {
+      const auto& [few, many] = std::tie(small.*event, large.*event);
+      EXPECT_LE(many.connections, most * few.connections);
+      EXPECT_LE(many.all_calls(), most * few.all_calls());
+      EXPECT_LE(many.etcd_calls, most * few.etcd_calls);
+      // Streams are no excuse for more of these.
+      EXPECT_LE(many.etcd_records, most * (plain.*event).etcd_records);
+    }
+    // Only the roots go to etcd about one death.
+    EXPECT_LE(large.death.etcd_calls, 2 * small.death.etcd_calls);
   }
-  // Only the roots go to etcd about one death.
-  EXPECT_LE(large.death.etcd_calls, 2 * small.death.etcd_calls);
 }
 
 }  // namespace
