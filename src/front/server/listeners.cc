@@ -5,6 +5,7 @@
 
 #include <boost/asio/ip/tcp.hpp>
 
+#include "core/base/slots.h"
 #include "core/system/host_port.h"
 #include "front/config/machines.h"
 #include "storage/blocks/local_cache.h"
@@ -90,7 +91,10 @@ ConnectionLimits FitToFileLimit(ConnectionLimits wanted, size_t nodes) {
   const size_t left = std::max(files - std::min(files, own), files / 16);
   const size_t http = std::min(wanted.http, left / 8);
   ConnectionLimits fitted{.clients = std::min(wanted.clients, left - http), .http = http};
-  const size_t spare = std::max(left - http - fitted.clients, files / 16);
+  const size_t unused = left - http - fitted.clients;
+  // A node may hold an open extent of every log.
+  fitted.extra_open_copies = std::min<size_t>(unused / 2, kSlots);
+  const size_t spare = std::max(unused - fitted.extra_open_copies, files / 16);
   fitted.branch_clients = std::min(wanted.clients, spare / kMostBranches);
   if (fitted.clients < wanted.clients) {
     spdlog::warn("a limit of {} open files leaves room for {} clients; {} need `ulimit -n {}`",

@@ -25,7 +25,8 @@ void RaiseFileLimit();
 struct ConnectionLimits {
   size_t clients = 0;
   size_t http = 0;
-  size_t branch_clients = 0;  // For each branch.
+  size_t branch_clients = 0;     // For each branch.
+  size_t extra_open_copies = 0;  // Of the files that connections leave, for the block store.
 };
 
 // Lowers `wanted` until a node of a cluster of this size keeps the descriptors that it needs for

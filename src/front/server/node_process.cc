@@ -44,10 +44,11 @@ uint64_t FlushBytes(const Config& config) {
   return std::min(config.flush_bytes, config.memory_bytes / 8);
 }
 
-CoreOptions OptionsFor(const Config& config, const NodeConfig& node,
+CoreOptions OptionsFor(const Config& config, const NodeConfig& node, ConnectionLimits limits,
                        std::shared_ptr<LocalCache> cache) {
   CoreOptions options = config.core;
   options.blocks.cache = std::move(cache);
+  options.blocks.extra_open_copies = limits.extra_open_copies;
   options.blocks.flush_bytes = FlushBytes(config);
   options.trusted_clusters = TrustedClusters(config);
   options.self = node.AsMember();
@@ -118,7 +119,7 @@ class NodeProcess {
     core_ = co_await Core::Start(
         {network_, disk_, etcd_, engines_, ProcessCpuTime, backlog, MeasureCpuSpeed,
          TakeMeanCoreWait, TimeQueued, [] { return CpuQuota(); }},
-        OptionsFor(config_, node_, cache_));
+        OptionsFor(config_, node_, limits_, cache_));
     ServePeerCatchUp(core_->server(), core_->logs());
     RespOptions client_options = ClientOptionsFor(config_, limits_);
     client_options.await_peer = std::bind_front(AwaitPeerCatchUp, std::ref(core_->cluster()));

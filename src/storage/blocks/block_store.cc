@@ -15,7 +15,7 @@ constexpr Duration kCountPatience = 200ms;
 }  // namespace
 
 Store::Store(std::shared_ptr<Disk> disk, Incarnation incarnation, const BlockStoreOptions& options)
-    : files_(std::make_shared<CopyFiles>(disk)),
+    : files_(std::make_shared<CopyFiles>(disk, options.extra_open_copies)),
       writes_(disk),
       reads_(disk, writes_),
       cached_(disk),

@@ -16,6 +16,7 @@ struct BlockStoreOptions {
   uint64_t disk_reserve = 0;        // For takeover and freeing space; 0 follows what is stored.
   uint64_t flush_bytes = 0;         // Of the largest flush, which the reserve must have room for.
   size_t journal_bytes = 2 * kMiB;  // Each of the two journal files.
+  size_t extra_open_copies = 0;     // See WrittenFiles. A lap with more copies is written twice.
   Duration sync_interval = 800us;   // Between shared syncs, once the disk has stalled.
   Duration rest_after = 10min;      // A table's copy takes appends, and memory, for this long.
   Duration slow_disk = 40ms;        // A disk may count as slow once commits keep waiting this long.

@@ -163,6 +163,18 @@ TEST(BlockStore, TheJournalGrowsOnlyAsFarAsItsCopiesCallFor) {
   }
 }
 
+TEST(BlockStore, HundredsOfCopiesAreSyncedOnceALapIfTheirFilesMayStayOpen) {
+  constexpr uint64_t kCopies = 400;
+  Rig rig;
+  rig.options.extra_open_copies = kCopies;
+  rig.Start();
+  rig.node.drive().sync_time = 20ms;
+  // The appends outrun the syncs, so the longest waits for one side to be freed.
+  const Duration longest = AppendToManyCopies(rig, kCopies, Bytes(4 * kKiB, 'x'), 12);
+  EXPECT_GT(longest, kCopies * 10ms);
+  EXPECT_LT(longest, kCopies * 30ms);
+}
+
 TEST(BlockStore, SpacesTheSyncsOfSeveralLogsForAWhileAfterAStall) {
   Rig rig;
   rig.options.sync_interval = 100ms;

@@ -36,7 +36,8 @@ class CopyFiles {
  public:
   using Lengths = std::map<CopyId, uint64_t>;
 
-  explicit CopyFiles(std::shared_ptr<Disk> disk) : disk_(std::move(disk)) {}
+  explicit CopyFiles(std::shared_ptr<Disk> disk, size_t extra_open_files = 0)
+      : disk_(std::move(disk)), written_(extra_open_files) {}
 
   Disk& disk() { return *disk_; }
   CopyTails& tails() { return tails_; }

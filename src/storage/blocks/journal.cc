@@ -122,10 +122,9 @@ size_t Journal::Room() const {
   const Side& other = sides_[1 - current_];
   const size_t syncing = other.state == State::kSyncing ? other.unsynced.size() : 0;
   const size_t to_sync = tails_allowed_ ? sides_[current_].unsynced.size() : 0;
-  const size_t stretched =
-      std::min(std::max(syncing * kStretchBytesPerCopy, to_sync * journal_bytes_ / kCopiesPerLap),
-               kMaxStretchedBytes);
-  const size_t limit = std::max(journal_bytes_, stretched);
+  const size_t usual = std::min(to_sync * journal_bytes_ / kCopiesPerLap, kMaxStretchedBytes);
+  const size_t limit = std::max({journal_bytes_, syncing > 0 ? 2 * usual : usual,
+                                 std::min(syncing * kStretchBytesPerCopy, kMaxStretchedBytes)});
   return limit - std::min(limit, lap_bytes_);
 }
 

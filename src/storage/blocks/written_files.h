@@ -13,10 +13,14 @@ namespace harbor {
 // it that a write failed; the sync would then succeed. Thread-safe.
 class WrittenFiles {
  public:
+  static constexpr size_t kLeastFiles = 256;
+
+  explicit WrittenFiles(size_t extra_files) : most_files_(kLeastFiles + extra_files) {}
+
   // After the write.
   void Keep(const CopyId& copy, std::shared_ptr<File> file) {
     const std::lock_guard lock(mutex_);
-    if (files_.size() < kMostFiles) {
+    if (files_.size() < most_files_) {
       files_.emplace(copy, std::move(file));
     } else if (!files_.contains(copy)) {
       overflowed_ = true;
@@ -37,8 +41,7 @@ class WrittenFiles {
   }
 
  private:
-  static constexpr size_t kMostFiles = 256;
-
+  const size_t most_files_;
   std::mutex mutex_;
   std::map<CopyId, std::shared_ptr<File>> files_;
   bool overflowed_ = false;
