@@ -21,7 +21,7 @@ struct CoreOptions {
   NodeTreeShape relays{.roots = 24, .fanout = 16};  // See Uplink.
   // Of entries, from which a node commits in a landing stream of its own. See
   // journal/stream-placement.md.
-  uint64_t busy_bytes_per_second = 4 * kMiB;
+  uint64_t busy_bytes_per_second = 3 * kMiB;
   BlockStoreOptions blocks;
   DetectorOptions detector;
   LogOptions open_log;
