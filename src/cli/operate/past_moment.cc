@@ -20,6 +20,21 @@ struct Cuts {
   std::vector<LogCut> cuts;
 };
 
+// The doubt lasts from the last entry before the time to the first after it, perhaps a whole
+// outage.
+[[noreturn]] void FailBetweenClocks(std::span<const LogCut> cuts) {
+  int64_t before_ms = 0;
+  int64_t after_ms = 0;
+  for (const LogCut& cut : cuts) {
+    if (cut.point.position > 0) before_ms = std::max(before_ms, cut.time_ms - cut.kept.time_ms);
+    after_ms = std::max(after_ms, cut.dropped.term.DateOf(cut.dropped.time_ms) - cut.date_ms());
+  }
+  Fail(Fault::kRefused,
+       "that time is ambiguous, since the primary's nodes did not all follow one clock then; try "
+       "{} s earlier or {} s later",
+       before_ms / 1000 + 2, after_ms / 1000 + 2);
+}
+
 class MomentSearch {
  public:
   MomentSearch(Site& site, std::optional<LogId> only) : site_(site), only_(only) {}
@@ -37,11 +52,7 @@ class MomentSearch {
     const LogCut reference = Reference(rough.cuts);
     const Cuts exact = co_await ForEachOf(
         rough.logs, [&](size_t i) { return Align(rough.logs[i], rough.cuts[i], reference); });
-    if (!AreOneMoment(exact.cuts)) {
-      Fail(Fault::kRefused,
-           "that time is ambiguous, since the primary's nodes did not all follow one clock then; "
-           "try some seconds earlier or later");
-    }
+    if (!AreOneMoment(exact.cuts)) FailBetweenClocks(exact.cuts);
     co_return exact;
   }
 
