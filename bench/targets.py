@@ -266,7 +266,7 @@ class Rows:
             yield "worst log's lag p99 alone, ms", " ".join(f"{ms:.0f}" for ms in alone)
             yield "beside a branch", " ".join(f"{ms:.0f}" for ms in beside)
             took: list[float] = []
-            for at in [[], ["--at", f"{5 * seconds}s"]]:
+            for at in map(str.split, ["", f"--at {5 * seconds}s"]):
                 run = pair.load(10, meddle=lambda start: took.append(time_to_create(*at)))
                 yield f"seconds to make one under load {' '.join(at)}", took[-1]
                 yield f"lag meanwhile {' '.join(at)}, max ms", run["worst_lag_ms"]["max"]

@@ -41,6 +41,9 @@ BUGS: dict[str, list[Edit]] = {
     "past-read-skips-patches": [
         Edit("cli/operate/past_key.cc", "ApplyPatch(value, row->second);", ""),
     ],
+    "open-branch-loses-its-pin": [
+        Edit("log/owner/lending.cc", "Unpinning{name, pin.kept_through + 1}", "Unpinning{name}"),
+    ],
     "narrowed-unchecked": [
         Edit("storage/repair/narrower.cc", "intact[check->tag] = *check->result;",
              "intact[check->tag] = true;"),

@@ -44,7 +44,8 @@ class DiskSpace {
     const uint64_t stored = used_ - cached_;
     const uint64_t margin = std::max(stored / 8, std::min(stored / 2, 1 * kGiB));
     if (free() + cached_ <= reserve() + margin) return Headroom::kTight;
-    return free() + cached_ <= reserve() + margin * 3 / 2 ? Headroom::kLow : Headroom::kAmple;
+    // What a branch has written cannot give way, so it stops a whole reserve sooner.
+    return free() + cached_ <= 2 * reserve() + margin * 3 / 2 ? Headroom::kLow : Headroom::kAmple;
   }
 
   // The last of the reserve is for commits alone, since a takeover needs those. They are left to

@@ -312,7 +312,7 @@ TEST(Branches, GetNoSpaceWhileTheMirrorStillHasSome) {
   drill.Use(log);
   for (Node& node : drill.dr().nodes()) {
     sim::Drive& drive = node.machine.drive();
-    drive.capacity = drive.UsedBytes() + drill.plan().options.blocks.disk_reserve + 256 * kKiB;
+    drive.capacity = drive.UsedBytes() + 2 * drill.plan().options.blocks.disk_reserve + 256 * kKiB;
   }
   drill.Await("a refusal", [&] {
     for (int write = 0; write < 20; ++write) {
@@ -322,8 +322,10 @@ TEST(Branches, GetNoSpaceWhileTheMirrorStillHasSome) {
     }
     return false;
   });
-  EXPECT_TRUE(std::ranges::none_of(drill.dr().view().members,
-                                   [](const auto& node) { return node.second.Full(); }));
+  for (Node& node : drill.dr().nodes()) {
+    const sim::Drive& drive = node.machine.drive();
+    EXPECT_GT(drive.capacity - drive.UsedBytes(), drill.plan().options.blocks.disk_reserve * 7 / 4);
+  }
   drill.AwaitWatermark(drill.Write(5));
   drill.Use(log, 0);
   ASSERT_TRUE(drill.Drop().ok());
