@@ -144,7 +144,7 @@ TEST(KeepingHistory, AFloodStopsShippingButNotTheFloorAndThenThatPasses) {
   const auto is_held_up = [&] {
     return run.Status(run.primary()).peers["dr"].problem == "the peer's disks are full";
   };
-  for (int i = 0; i < 200; ++i) {
+  for (int i = 0; i < 300; ++i) {
     run.Change(run.primary(), 32 * kKiB);
   }
   run.RunFor(30s);
