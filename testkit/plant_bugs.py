@@ -81,6 +81,27 @@ BUGS: dict[str, list[Edit]] = {
     "lander-frees-what-is-only-shown": [
         Edit("log/owner/grant_requests.cc", "? entries_.stored() : 0", "? entries_.last() : 0"),
     ],
+    "heir-leaves-own-grant-open": [
+        Edit("log/takeover/landed_tail.cc", ".close = state.grant.is_own()", ".close = false"),
+    ],
+    "heir-asks-one-stream": [
+        Edit("log/takeover/landed_tail.cc", "pending() > 0)",
+             "pending() > (state.grant.since.size() > 1 ? 1 : 0))"),
+    ],
+    "lander-confirms-after-closing": [
+        Edit("log/landing/lander.cc", "if (hold_.IsOpen(piece.log",
+             "if (true || hold_.IsOpen(piece.log"),
+    ],
+    "batch-frees-what-is-only-shown": [
+        Edit("log/owner/own_grant.cc", ".stored = entries_.stored()", ".stored = entries_.last()"),
+    ],
+    "grant-ends-unstored": [
+        Edit("log/owner/grant_requests.cc", "co_await entries_.Store();", ""),
+        Edit("log/owner/grant_requests.cc", "stored() >= shown", "last() >= shown"),
+    ],
+    "receipt-of-an-ended-grant-counts": [
+        Edit("log/owner/own_grant.cc", "&& in_use_ == under", ""),
+    ],
     "trim-above-watermark": [
         Edit("log/owner/trimmer.cc", "peer.name).value_or(0)", "peer.name).value_or(lowest)"),
     ],

@@ -41,6 +41,8 @@ void Faults::SwapAddresses(Site& site, Node& node) {
 }
 
 void Faults::InsertForeignDisk(Site& site, Node& node) {
+  // On a node that never joined, it shows a cluster founded beside earlier data, which must stop.
+  if (site.view().Find(node.id()) == nullptr) return;
   if (!MayAddMachines() || !MayLoseData(site, node)) return;
   node.machine.LosePower();
   sim::Drive& drive = node.machine.drive();

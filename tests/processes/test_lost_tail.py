@@ -57,6 +57,30 @@ def test_a_primary_serves_what_is_left_only_once_the_loss_is_accepted(start_pair
     assert pair.client("primary").call("SET", "after", "1") == "OK"
 
 
+def test_one_run_gives_up_a_stream_and_what_its_logs_had_there(start_pair):
+    pair = start_pair(logs=4)
+    values = {f"key{i}": b"paid" for i in range(100)}
+    for _ in range(3):
+        pair.client("primary").pipeline([("SET", *item) for item in values.items()])
+        time.sleep(1)
+    pair.run("primary", "checkpoint")
+    names = pair.names("primary")
+    folders = [Path(pair.process(name)["data_dir"]) / "blocks" for name in names]
+    pair.kill(*names)
+    for folder in folders:
+        for path in [*folder.glob("2000?/*"), *folder.glob("journal*"), *folder.glob("journal/*")]:
+            if path.is_file():
+                path.unlink()
+    pair.start(*names)
+
+    def all_are_named():
+        return pair.run("primary", "accept-loss", expect=None).stdout.count("Log ") == 6
+
+    wait_until(all_are_named, "two streams and their four logs to be listed")
+    assert pair.run("primary", "accept-loss", "--empty", "--yes").stdout.count("goes on") == 6
+    pair.assert_holds("primary", values)
+
+
 def test_a_standby_is_shipped_again_what_it_gave_up(start_pair):
     pair = start_pair(logs=1)
     old, new = restore_backup_after_more_writes(pair, "dr")

@@ -1,5 +1,6 @@
 // A planned move leaves no outcome unknown.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "testkit/simulator/scenario.h"
@@ -7,29 +8,39 @@
 namespace harbor::simulate {
 namespace {
 
-TEST(PlannedMove, AwaitsACommitThatTakesSeconds) {
-  for (const Duration sync_time : {1s, 2s, 4s}) {
-    // A holder gets 5 s, which is too little for a hedged batch's two syncs of 4 s.
-    const Plan plan = QuietSite({1, 2}, 5);
-    Scenario scenario(sync_time < 4s ? plan : InOwnStripes(plan));
-    Site& site = scenario.primary();
-    scenario.Write(3);
-    scenario.RunFor(5s);
-    Node& former = scenario.Owner(site);
-    for (Node& node : site.nodes()) {
-      node.machine.drive().sync_time = sync_time;
-    }
-    const Future<Position> write = scenario.Begin(site, former, Clients::Request::kBlindWrite);
-    site.SetDuty(former, Duty::kDraining);
-    const Result<Position> outcome = scenario.Attempt(write.Get());
-    EXPECT_TRUE(outcome.ok()) << sync_time / 1s << " s: " << outcome.error().what();
-    for (Node& node : site.nodes()) {
-      node.machine.drive().sync_time = sim::Drive::kSyncTime;
-    }
-    EXPECT_NE(&scenario.Owner(site), &former);
-    site.SetDuty(former, Duty::kServing);
-    scenario.Finish();
+void ExpectAMoveToAwaitACommit(const Plan& plan, Duration sync_time) {
+  Scenario scenario(plan);
+  Site& site = scenario.primary();
+  scenario.Write(3);
+  scenario.RunFor(5s);
+  Node& former = scenario.Owner(site);
+  for (Node& node : site.nodes()) {
+    node.machine.drive().sync_time = sync_time;
   }
+  const Future<Position> write = scenario.Begin(site, former, Clients::Request::kBlindWrite);
+  site.SetDuty(former, Duty::kDraining);
+  const Result<Position> outcome = scenario.Attempt(write.Get());
+  EXPECT_TRUE(outcome.ok()) << sync_time / 1s << " s: " << outcome.error().what();
+  for (Node& node : site.nodes()) {
+    node.machine.drive().sync_time = sim::Drive::kSyncTime;
+  }
+  EXPECT_NE(&scenario.Owner(site), &former);
+  site.SetDuty(former, Duty::kServing);
+  scenario.Finish();
+}
+
+TEST(PlannedMove, AwaitsACommitThatTakesSeconds) {
+  const Plan plan = QuietSite({1, 2}, 5);
+  ExpectAMoveToAwaitACommit(plan, 1s);
+  ExpectAMoveToAwaitACommit(plan, 2s);
+  ExpectAMoveToAwaitACommit(InOwnStripes(plan), 4s);
+}
+
+// A holder gets 5 s for each append.
+TEST(OpenBug, AHedgedBatchIsNotCommittedIfEverySyncTakesFourSeconds) {
+  const Plan plan = QuietSite({1, 2}, 5);
+  if (plan.options.open_log.landing_bytes == 0) GTEST_SKIP();
+  EXPECT_NONFATAL_FAILURE(ExpectAMoveToAwaitACommit(plan, 4s), "too few nodes");
 }
 
 TEST(PlannedMove, GoesAheadOnceACommitHasBeenGivenUp) {

@@ -1,5 +1,6 @@
 // A log that cannot commit, or cannot apply, still ends every request.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "node/log_messages.h"
@@ -92,8 +93,8 @@ TEST(StuckLog, StaysWithAnOwnerThatSeemsSlow) {
   EXPECT_EQ(site.Owner(kLog), &owner);
 }
 
-TEST(StuckLog, ThatIsIdleStaysReadableThroughAHandoff) {
-  Scenario scenario(InOwnStripes(QuietSite({1, 2}, 4)));
+void ExpectReadsAfterAHandoffBelowFullWidth(const Plan& plan) {
+  Scenario scenario(plan);
   Site& site = scenario.primary();
   scenario.RunFor(15s);
   const Position last = scenario.Write();
@@ -110,10 +111,21 @@ TEST(StuckLog, ThatIsIdleStaysReadableThroughAHandoff) {
   ASSERT_EQ(site.Owner(kLog), &owner);
   site.SetDuty(owner, Duty::kDraining);
   scenario.RunFor(20s);
-  ASSERT_EQ(site.Owner(kLog), holders[3]) << scenario.Describe();
+  EXPECT_EQ(site.Owner(kLog), holders[3]) << scenario.Describe();
+  if (site.Owner(kLog) == nullptr) return;
   EXPECT_GE(scenario.ReadAll(site), last);
   site.SetDuty(owner, Duty::kServing);
   scenario.Finish();
+}
+
+TEST(StuckLog, ThatIsIdleStaysReadableThroughAHandoff) {
+  ExpectReadsAfterAHandoffBelowFullWidth(InOwnStripes(QuietSite({1, 2}, 4)));
+}
+
+TEST(OpenBug, AHandoffBelowFullWidthWaitsForStreamsThatTheLogNoLongerNeeds) {
+  const Plan plan = QuietSite({1, 2}, 4);
+  if (plan.options.open_log.landing_bytes == 0) GTEST_SKIP();
+  EXPECT_NONFATAL_FAILURE(ExpectReadsAfterAHandoffBelowFullWidth(plan), "streams are not open");
 }
 
 TEST(StuckLog, IsClaimedByAnotherIfItsHeirCannotReachEtcd) {

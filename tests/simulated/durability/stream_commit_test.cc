@@ -137,7 +137,7 @@ TEST_P(StreamCommit, ADeposedOwnerCannotOpenItsGrantAtALanderThatKnowsNoHeir) {
   const Remind remind{kLog, stream};
   *scenario_->Attempt(site().admin().network().Call(AnyoneAt(old.machine.address()), remind));
   scenario_->Await("a word with the new lander", [&] { return answers > 0; });
-  scenario_->RunFor(1s);
+  scenario_->RunFor(2500ms);  // Its call to the other stream has to time out.
   ExpectNoAnswerFrom(old);
   scenario_->Finish();
 }
