@@ -13,7 +13,9 @@ constexpr size_t kMaxWaitingBytes = 64 * kMiB;
 constexpr size_t kMaxSources = 64;
 // Commits are asked to take at most a third of the time, since each costs k+m messages.
 constexpr int kPaceFactor = 3;
-constexpr Duration kSlowestPace = 40ms;
+// Slow commits take several batches each anyway, so a longer pause would mostly add lag. See
+// journal/bursts.md.
+constexpr Duration kSlowestPace = 15ms;
 // Less than a source waits for the answer.
 constexpr Duration kLongestProbeWait = 1s;
 constexpr Duration kLongestWaitForRows = 1s;
