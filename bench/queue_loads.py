@@ -1,4 +1,4 @@
-"""What one connection of queues.py does to one key that is its own, and the replies that it expects."""
+"""What one connection of queues.py does to a key of its own, and the replies that it expects."""
 
 import heapq
 import random
@@ -72,7 +72,8 @@ class Add(Load):
         return self.random.getrandbits(48)
 
     def fill(self, count: int) -> Step:
-        words = [word for _ in range(count) for word in (b"%d" % self.score(), self.next_element(32))]
+        words = [word for _ in range(count)
+                 for word in (b"%d" % self.score(), self.next_element(32))]
         return array(b"ZADD", self.key, *words), b":%d\r\n" % count
 
     def step(self) -> Step:

@@ -95,7 +95,7 @@ def measure(system: System, load: str, size: int, arguments: argparse.Namespace)
     clients = min(connections, arguments.clients)
     with multiprocessing.Manager() as manager, ProcessPoolExecutor(clients) as pool:
         rest = (load, size, arguments.in_flight // connections, arguments.seconds,
-                manager.Barrier(clients))
+                manager.Barrier(clients))  # type: ignore[attr-defined]
         port = port_of(system)
         runs = [pool.submit(drive, port, keys[first::clients], *rest) for first in range(clients)]
         rates = [5 * sum(counts) / arguments.seconds

@@ -11,7 +11,7 @@ One entry for each decision: the problem, the options, and what failed. An entry
 | Shipping and roles | [landing](landing.md), [shared-commits](shared-commits.md), [shipping-window](shipping-window.md), [bursts](bursts.md), [link-changes](link-changes.md), [compression](compression.md), [seeding](seeding.md), [going-back](going-back.md), [one-history](one-history.md), [history](history.md), [roles](roles.md), [waits](waits.md), [wait-by-node](wait-by-node.md), [confirming-users](confirming-users.md), [following-users](following-users.md) |
 | Slow and dead nodes | [shunning](shunning.md), [half-speed](half-speed.md), [moves-must-help](moves-must-help.md), [failover-steps](failover-steps.md), [failure-detection](failure-detection.md), [slow-holder](slow-holder.md), [hiccups](hiccups.md), [slow-disks](slow-disks.md), [overload](overload.md), [intake](intake.md), [charging-work](charging-work.md), [placement](placement.md), [a-node-for-each-disk](a-node-for-each-disk.md), [rebalancing](rebalancing.md) |
 | Trust | [who-answered](who-answered.md), [etcd-trust](etcd-trust.md), [census](census.md), [restored-etcd](restored-etcd.md), [no-fix-exists](no-fix-exists.md), [clocks](clocks.md), [gaps](gaps.md), [clock-spread](clock-spread.md), [users](users.md), [etcd-gateway](etcd-gateway.md) |
-| The state | [engine-write-path](engine-write-path.md), [engine-reads](engine-reads.md), [cold-reads](cold-reads.md), [local-filters](local-filters.md), [own-lookups](own-lookups.md), [read-window](read-window.md), [billion-rows](billion-rows.md), [replay](replay.md), [compaction-layout](compaction-layout.md), [expiry-and-patches](expiry-and-patches.md), [deleted-rows](deleted-rows.md), [table-pacing](table-pacing.md), [unfinished-tables](unfinished-tables.md), [large-values](large-values.md), [mixed-writes](mixed-writes.md), [memory-limit](memory-limit.md), [one-account](one-account.md), [fresh-pages](fresh-pages.md), [one-arena](one-arena.md) |
+| The state | [engine-write-path](engine-write-path.md), [engine-reads](engine-reads.md), [collections](collections.md), [cold-reads](cold-reads.md), [local-filters](local-filters.md), [own-lookups](own-lookups.md), [read-window](read-window.md), [billion-rows](billion-rows.md), [replay](replay.md), [compaction-layout](compaction-layout.md), [expiry-and-patches](expiry-and-patches.md), [deleted-rows](deleted-rows.md), [table-pacing](table-pacing.md), [unfinished-tables](unfinished-tables.md), [large-values](large-values.md), [mixed-writes](mixed-writes.md), [memory-limit](memory-limit.md), [one-account](one-account.md), [fresh-pages](fresh-pages.md), [one-arena](one-arena.md) |
 | Repair | [table-coding](table-coding.md), [repair-pace](repair-pace.md), [repair-window](repair-window.md), [repair-waste](repair-waste.md), [repair-cpu](repair-cpu.md) |
 | Clients and operators | [client-pipeline](client-pipeline.md), [client-replies](client-replies.md), [connections-memory](connections-memory.md), [scripts](scripts.md), [status](status.md), [deploying](deploying.md) |
 | Building and testing | [runtime](runtime.md), [transport](transport.md), [build-time](build-time.md), [library-assumptions](library-assumptions.md), [simulator](simulator.md), [checking-histories](checking-histories.md), [layout](layout.md), [folders-and-ci](folders-and-ci.md), [known-failures](known-failures.md), [caveats](caveats.md), [test-changes](test-changes.md) |

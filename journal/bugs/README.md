@@ -234,6 +234,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 
 ## Others
 
+- [A closed client with commands behind its `BLPOP` took a later element](closed-client-takes-an-element.md)
 - [`accept-loss --empty` needed two runs](accept-loss-needed-two-runs.md)
 - [A short dip disarmed the wait for the power cut that followed it](dip-disarms-the-wait-for-a-power-cut.md)
 - [A program that filled the disk slowly got the reserve's file](slow-filler-gets-the-reserve-file.md)

@@ -46,6 +46,13 @@ def test_targets_gives_the_lag_and_names_stages(tmp_path, ports):
     assert re.search(r"disk_sync \d+ on (primary|dr)-\d", row["stages"])
 
 
+def test_queues_checks_its_replies_and_gives_a_rate(tmp_path, ports):
+    output = finish(python("bench/queues.py", "--loads", "priorities", "--keys", 2, "--sizes", 10,
+                           "--seconds", 1, "--in-flight", 20, *PROGRAMS[:2], "--dir", tmp_path,
+                           "--base-port", ports.base))
+    assert re.search(r"^priorities 10 harbor: \d", output, re.M)
+
+
 def test_start_times_a_start_and_a_restart(tmp_path, ports):
     output = finish(python("bench/start.py", "3+14", *PROGRAMS[:2], "--dir", tmp_path,
                            "--base-port", ports.base))

@@ -2,10 +2,13 @@
 
 import json
 import os
+import socket
 import subprocess
 
 from harness import Connection, wait_until
 from harness.tellers import CLIENTS
+
+TCP_FIN_WAIT1 = 4
 
 
 def test_bullmq_loses_no_confirmed_job_through_a_promotion(start_pair):
@@ -46,6 +49,27 @@ def test_bullmq_loses_no_confirmed_job_through_a_promotion(start_pair):
     finally:
         program.kill()
         program.wait()
+
+
+def test_a_blocked_client_that_closes_behind_more_commands_takes_nothing(start_pair):
+    pair = start_pair(dr=14, logs=1, link_rtt_ms=2)
+    address = pair.process(pair.status("primary")["logs"][0]["owner"])["client"]
+    with Connection(address) as other:
+        def await_blocked(count):
+            wait_until(lambda: b"blocked_clients:%d" % count in other.call("INFO", "clients"))
+
+        with Connection(address) as gone:
+            gone.send(("BLPOP", "queue", 0))
+            await_blocked(1)
+            for _ in range(40):
+                gone.send(("APPEND", "text", "x" * 1000))
+                other.call("PING")
+            gone.socket.shutdown(socket.SHUT_WR)
+            wait_until(lambda: gone.socket.getsockopt(socket.SOL_TCP, socket.TCP_INFO, 1)[0]
+                       != TCP_FIN_WAIT1, "the close to reach the node's machine")
+        other.call("RPUSH", "queue", "job")
+        await_blocked(0)
+        assert (other.call("LLEN", "queue"), other.call("STRLEN", "text")) == (1, 0)
 
 
 def test_they_are_filtered_seeded_swept_counted_and_exported(start_pair):

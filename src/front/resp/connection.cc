@@ -1,5 +1,7 @@
 #include "front/resp/connection.h"
 
+#include <poll.h>
+
 namespace harbor::resp {
 namespace {
 
@@ -16,6 +18,12 @@ std::string RemoteAddress(const Connection::Socket& socket) {
   error_code ignored;
   const auto remote = socket.remote_endpoint(ignored);
   return fmt::format("{}:{}", remote.address().to_string(), remote.port());
+}
+
+// Unlike a read, this sees the end of a client's input behind bytes that are not wanted yet.
+bool HasHungUp(Connection::Socket& socket) {
+  pollfd asked{socket.native_handle(), POLLRDHUP};
+  return poll(&asked, 1, 0) > 0;
 }
 
 }  // namespace
@@ -59,6 +67,7 @@ void Connection::Wake() {
 void Connection::Turn() {
   if (!session_) return;
   if (session_->killed()) return Close();
+  if (session_->awaits_key() && HasHungUp(socket_)) session_->NoteHangUp();
   session_->Step();
   ever_logged_in_ |= session_->logged_in();
   if (output_.empty()) {

@@ -51,6 +51,8 @@ class Pipeline {
   bool queues_idle() const;
   // The last request may wait for a key, so nothing more should be added yet.
   bool blocked() const { return blocking_ != nullptr; }
+  // It has found nothing, and is to be tried again.
+  bool awaits_key() const { return blocked() && blocking_->blocked_bytes() > 0; }
   bool has_late_replies() const { return !late_.empty(); }
   // A write's outcome is unknown, so nothing more should be added.
   bool broken() const;

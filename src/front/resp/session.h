@@ -12,13 +12,15 @@ class Session {
   Session(Node& node, std::string address, std::function<void()> wake);
   ~Session();
 
-  // Follow each of these three with Step.
+  // Follow each of these four with Step.
   void Feed(BytesView bytes);
   // No more will be fed. The requests that are complete still run.
   void EndInput() {
     input_ended_ = true;
-    pipeline_.EndInput();
+    NoteHangUp();
   }
+  // The client has closed its side, though some of its input may be yet to be fed.
+  void NoteHangUp() { pipeline_.EndInput(); }
   // What TakeOutput last gave has been sent.
   void OutputSent() { sending_bytes_ = 0; }
 
@@ -43,6 +45,7 @@ class Session {
   bool blocked() const {
     return lone_running() || pipeline_.has_late_replies() || pipeline_.blocked();
   }
+  bool awaits_key() const { return pipeline_.awaits_key(); }
   // It holds memory for a request or a large transaction that the client has yet to finish.
   bool expects_more() const;
   // It has taken every whole request, and holds a part of another.

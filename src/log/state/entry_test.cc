@@ -99,8 +99,9 @@ TEST(Entry, BadEffectsAreRejected) {
   EXPECT_TRUE(IsRejected(EntryOf(1, {{.kind = kDeleteField, .field = long_key}})));
   EXPECT_TRUE(IsRejected(EntryOf(1, {{.kind = kPutString, .value = long_value}})));
   EXPECT_TRUE(IsRejected(EntryOf(1, {{.kind = kPutHash, .field_count = 0}})));
-  EXPECT_TRUE(IsRejected(EntryOf(1, {{.kind = EffectKind{0}}})));
-  EXPECT_TRUE(IsRejected(EntryOf(1, {{.kind = EffectKind{14}}})));
+  EXPECT_TRUE(IsRejected("\1\2\0\0"s));  // Below the first kind.
+  EXPECT_TRUE(IsRejected("\1\2"s + char{kEffectKinds.size() + 1} + '\0'));
+  EXPECT_TRUE(IsRejected(EntryOf(1, {{.kind = kPutList, .field_count = 0}})));
   EXPECT_TRUE(IsRejected(EntryOf(1, {{.kind = kPutHash, .field_count = 2, .names = "\1f"}})));
   EXPECT_TRUE(IsRejected(EntryOf(1, {{.kind = kPutRange, .value = "ab", .offset = 2, .size = 3}})));
   EXPECT_TRUE(IsRejected(EntryOf(1, {{.kind = kPutExpiry, .size = kMaxValueBytes + 1}})));
