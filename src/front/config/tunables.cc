@@ -78,7 +78,7 @@ void AddStorage(Rows& rows, Config& config) {
   rows.Size("disk_reserve", blocks.disk_reserve, 0, kPetabyte,
             "Kept free for takeover, deletes and compaction; 0 grows with the data.");
   rows.Size("journal_size", blocks.journal_bytes, 64 * kKiB, 1 * kGiB,
-            "Each of a node's two journal files. With hundreds of logs they may grow to 16MiB.");
+            "Each of a node's two journal files. With hundreds of logs they may grow to 32MiB.");
   rows.Time("slow_disk", blocks.slow_disk, 1ms, kYear,
             "A node is avoided if commits keep waiting this long there, and far less elsewhere.");
   rows.Time("sync_interval", blocks.sync_interval, 0s, 100ms,
