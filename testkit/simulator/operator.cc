@@ -73,6 +73,13 @@ void Operator::RequireAllAwaited(Site& site, const Promotion& promotion, Duratio
                                     "promote gave up on log {} of {} after {} ms", Raw(log),
                                     site.name(), took / 1ms);
     } else if (const Node* owner = site.Owner(log)) {
+      // A twin has the owner's name, and its original may not have heard of it.
+      for (const Node& twin : site.twins()) {
+        if (twin.original == owner && twin.Find(log) &&
+            site.Status(log)->epoch < site.view().OwnerOf(log).epoch) {
+          owner = &twin;
+        }
+      }
       const Settings& bound = owner->Find(log)->settings();
       deployment_.verdict().Require(!bound.TakesEntries() && bound.era >= promotion.reign.era,
                                     "promote ended before log {} of {} had its role", Raw(log),
