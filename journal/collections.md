@@ -58,6 +58,17 @@ Harbor's lists did 4,000 in the first fifth of the run and 116,000 in the last. 
 | `LPUSH` with `RPOP` | 97,000 | 96,000 |
 | `ZADD` at a random score, with `ZPOPMIN` | 42,000 | 21,000 |
 
+Ten million elements were tried only on the shared machine, whose load was 80 to 250 on 32 cores:
+
+| One key, one client | 10 elements | 10,000,000 |
+| --- | ---: | ---: |
+| `LPUSH` with `RPOP`, for 10 s, at the higher load | 59,000 | 12,000 |
+| The same, for 45 s | 98,000 | 83,000 |
+| `ZRANGEBYSCORE` of five members, from a random score | 94,000 | 2,700 |
+
+Nearly all of those ranges are cold, and one connection's scans wait for their blocks in turn, where its lookups are fetched side by side.
+The longest run put 2.2 million elements through a queue, and did not slow. None put 100 million through.
+
 The header that is fetched for a pop lacks the pops under way, so its hint names an element that is gone, and the log's turn reads the right one. Each batch now has the next blocks of its lists read ahead.
 I could not show that this gains anything: on the shared machine one build ranged from 47,000 to 96,000, and the turn's share of CPU stayed at 25%.
 
