@@ -453,6 +453,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A new primary that lost etcd was sent in a circle](founding-primary-without-etcd-is-sent-in-a-circle.md)
 - [A new primary awaited a peer that was removed](founding-primary-awaits-a-removed-peer.md)
 - [A following user's WATCH could get READONLY](following-user-gets-readonly.md)
+- [Streams that were opening hid a log's problem](opening-streams-hide-a-logs-problem.md)
 - [`status` promised a promotion that `promote` refused](status-promises-a-refused-promotion.md)
 - [`status` blamed a promotion for an interrupted `rejoin`](interrupted-rejoin-is-called-a-promotion.md)
 - [Restored etcd members advised a `recover` that timed out](restored-etcd-members-advise-too-little.md)

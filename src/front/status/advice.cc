@@ -96,7 +96,8 @@ void AdviseOnBranches(const Report& report, AdviceList& advice) {
 
 void AdviseOnLogs(const Report& report, AdviceList& advice) {
   LogGroup unowned;
-  LogGroup opening;
+  LogGroup held_up;
+  LogGroup opening;  // Apart from those, or it could outnumber the reason that matters.
   LogGroup troubled;
   LogGroup lost;
   std::vector<LogReport> all = report.logs;
@@ -107,7 +108,7 @@ void AdviseOnLogs(const Report& report, AdviceList& advice) {
     } else if (log.has_lost && log.role) {
       lost.Add(log, *log.problem);
     } else if (!log.open) {
-      opening.Add(log, log.problem.value_or("opening"));
+      (log.problem ? held_up : opening).Add(log, log.problem.value_or("opening"));
     } else if (log.problem) {
       troubled.Add(log, *log.problem);
     }
@@ -120,10 +121,11 @@ void AdviseOnLogs(const Report& report, AdviceList& advice) {
                             "start the nodes that are down."
                           : "No node can adopt a log until etcd is back."});
   }
-  if (!opening.empty()) {
+  for (const LogGroup* group : {&held_up, &opening}) {
+    if (group->empty()) continue;
     advice.push_back(
         {Severity::kCritical, "takeover",
-         fmt::format("The takeover of {} is not done: {}.", opening.Names(), opening.Reason()),
+         fmt::format("The takeover of {} is not done: {}.", group->Names(), group->Reason()),
          "If it waits for nodes, start them. Use `harbor nodes evict` only for a disk that is gone "
          "for good."});
   }
