@@ -3,6 +3,7 @@
 #include "cluster/members/detector.h"
 #include "cluster/members/landing_streams.h"
 #include "cluster/members/placement.h"
+#include "log/commit/relayed_collect.h"
 #include "log/directory/heir_warming.h"
 #include "log/owner/filling.h"
 #include "log/owner/lending.h"
@@ -324,6 +325,8 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   server.Handle<AppendPieces>(
       [&host](AppendPieces request) { return host.Append(std::move(request)); });
   server.Handle<Collect>([&host](Collect request) { return host.Answer(std::move(request)); });
+  server.Handle<RelayedCollect>(
+      [&cluster](RelayedCollect request) { return PassToLander(cluster, std::move(request)); });
   server.Handle<VoidGrants>(
       [&host](VoidGrants request) { return OnVoidGrants(host, std::move(request)); });
   server.Handle<Remind>([&host](Remind request) { return OnRemind(host, request); });

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/runtime/promise.h"
+#include "log/commit/relayed_collect.h"
 
 namespace harbor {
 namespace {
@@ -11,8 +12,9 @@ namespace {
 constexpr CallOptions kCollectCall{Priority::kRead, 2s};
 constexpr Duration kRetryInterval = 50ms;
 
-Task<> Ask(Cluster& cluster, NodeId lander, const Collect& request, Collected& answer) {
-  answer = co_await cluster.Call(lander, request, kCollectCall);
+template <class Request>
+Task<> Ask(Cluster& cluster, NodeId node, Request request, Collected& answer) {
+  answer = co_await cluster.Call(node, request, kCollectCall);
 }
 
 Task<> UntilMoved(Cluster& cluster, LogId stream, Epoch epoch) {
@@ -22,14 +24,41 @@ Task<> UntilMoved(Cluster& cluster, LogId stream, Epoch epoch) {
   Fail(Fault::kNotOwner, "landing stream {} has moved", Raw(stream));
 }
 
+Task<Collected> CollectThrough(Cluster& cluster, std::optional<NodeId> relay, Collect request) {
+  const Owner owner = cluster.view().OwnerOf(request.stream);
+  Collected answer;
+  co_await FirstOf(relay ? Ask(cluster, *relay, RelayedCollect{request}, answer)
+                         : Ask(cluster, owner.node, request, answer),
+                   UntilMoved(cluster, request.stream, owner.epoch));
+  co_return answer;
+}
+
+// The next healthy node on the ring, other than this one and the lander.
+std::optional<NodeId> RelayAfter(const Cluster& cluster, NodeId last, NodeId lander) {
+  std::optional<NodeId> next;
+  const auto distance = [last](NodeId node) { return Raw(node) - Raw(last) - 1; };
+  for (const auto& [node, member] : cluster.view().members) {
+    if (node == cluster.self() || node == lander || !cluster.Healthy(node)) continue;
+    if (!next || distance(node) < distance(*next)) next = node;
+  }
+  return next;
+}
+
+bool IsSilence(const Result<Collected>& answer) {
+  return answer.Is(Fault::kTimeout) || answer.Is(Fault::kUnreachable);
+}
+
 }  // namespace
 
 Task<Collected> CollectOnce(Cluster& cluster, Collect request) {
-  const Owner owner = cluster.view().OwnerOf(request.stream);
-  Collected answer;
-  co_await FirstOf(Ask(cluster, owner.node, request, answer),
-                   UntilMoved(cluster, request.stream, owner.epoch));
-  co_return answer;
+  return CollectThrough(cluster, std::nullopt, std::move(request));
+}
+
+Task<Collected> PassToLander(Cluster& cluster, RelayedCollect relayed) {
+  auto answer = co_await Try(CollectOnce(cluster, std::move(relayed.request)));
+  // Or the asker would take this node to be the silent one.
+  if (IsSilence(answer)) throw Error(Fault::kUnavailable, answer.error().what());
+  co_return std::move(*answer);
 }
 
 Task<Collected> CollectUntilAnswered(Cluster& cluster, Collect request) {
@@ -38,9 +67,15 @@ Task<Collected> CollectUntilAnswered(Cluster& cluster, Collect request) {
 
 Task<Collected> CollectAndReport(Cluster& cluster, Collect request,
                                  std::function<void(const Error&)> on_failure) {
-  while (true) {
-    const Epoch asked = cluster.view().OwnerOf(request.stream).epoch;
+  for (std::optional<NodeId> relay;;) {
+    const Owner lander = cluster.view().OwnerOf(request.stream);
+    const Epoch asked = lander.epoch;
     auto answer = co_await Try(CollectOnce(cluster, request));
+    const Member* member = cluster.view().Find(lander.node);
+    if (IsSilence(answer) && member != nullptr && member->Alive()) {
+      relay = RelayAfter(cluster, relay.value_or(cluster.self()), lander.node);
+      if (relay) answer = co_await Try(CollectThrough(cluster, relay, request));
+    }
     if (answer.ok() || answer.Is(Fault::kFenced)) co_return std::move(*answer);
     on_failure(answer.error());
     if (cluster.view().OwnerOf(request.stream).epoch == asked) {

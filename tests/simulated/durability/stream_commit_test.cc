@@ -237,6 +237,21 @@ TEST_P(StreamCommit, TheHeirWaitsForEachStreamThatMayFillAGapOrHaveTheEnd) {
   }
 }
 
+TEST_P(StreamCommit, AnHeirCollectsFromALanderThatOnlyOthersReach) {
+  for (const size_t cut : {0, 1}) {
+    Start();
+    const Position last = WriteToStream();
+    const Node& lander = LanderOf(streams_[cut]);
+    scenario_->intercept = [&](const Message& message) {
+      const bool asks = message.method.starts_with("landing.") && message.to.name == lander.name();
+      return Fate{.lost = asks && NodeIdOf(message.from.name) == site().view().OwnerOf(kLog).node};
+    };
+    EXPECT_LT(TimeToWriteAfterLosing({&scenario_->Owner(site())}) / 1ms, 5000);
+    EXPECT_GT(scenario_->ReadAll(site()), last);
+    scenario_->Finish();
+  }
+}
+
 TEST_P(StreamCommit, APowerCutFromWhichMHoldersStayAwayLosesNothing) {
   for (uint64_t seed = 1; seed <= 4; ++seed) {
     SCOPED_TRACE(seed);
