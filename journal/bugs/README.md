@@ -9,6 +9,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A 3x log waits after a power cut of six nodes in uneven domains (open)](3x-log-waits-in-uneven-domains.md)
 - [A past that nothing running can tell from the present is served (no fix exists)](a-past-with-no-trace-in-reach-is-served.md)
 - [Catching up can fill a standby with dead rows, and it stays full (open)](catching-up-fills-a-standby.md)
+- [Commits through streams add two waits (open)](streams-add-two-waits.md)
 - [Disks with no room for the smallest merge stayed full (partly open)](disks-too-full-for-any-merge.md)
 - [A full standby took no deletes, and trims what a consistent promotion needs (partly open)](full-standby-cannot-free-itself.md)
 - [Large values take a node past a small `storage.memory` (open)](large-values-pass-a-small-memory.md)
@@ -80,6 +81,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 
 - [A standby confirmed writes for 11 s after it knew of an unreadable stripe](standby-confirms-beside-a-known-loss.md)
 - [A standby confirmed writes while too many holders of a table were down](standby-confirms-while-a-table-is-out-of-reach.md)
+- [A standby confirmed writes while one of its landing streams could not be opened](standby-confirms-while-a-stream-is-closed.md)
 - [A standby forgot a loss that the scrub had found when its log moved](standby-forgets-a-loss-when-its-log-moves.md)
 - [A standby confirmed writes for minutes while it could answer no read](standby-confirms-far-ahead-of-its-state.md)
 - [Landers confirm writes for a lost log, or beyond a lost stream](landers-confirm-writes-for-a-lost-log.md)
@@ -122,6 +124,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 
 ## 9. A rolled-back etcd outranked the disks
 
+- [A log that waited for its streams was not checked for another history](log-that-awaits-its-streams-is-not-vetted.md)
 - [An accepted release of etcd lost acknowledged writes](accepted-old-etcd-loses-acknowledged-writes.md)
 - [A bystander that had seen a `recover` was not heard](bystander-of-a-recover-is-not-heard.md)
 - [A log served its past beside a node that knew better](bystander-of-a-restore-is-not-heard.md)
@@ -142,6 +145,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 
 ## 10. Answering pings counted as health
 
+- [An heir waited for a lander that only it could not reach](heir-waits-for-a-lander-that-it-cannot-reach.md)
 - [Two cut-off nodes kept marking the other three down](cut-off-minority-marks-the-majority-down.md)
 - [A node's own work was taken for slowness](own-work-was-taken-for-slowness.md)
 - [A planned move left outcomes unknown](planned-move-left-outcomes-unknown.md)

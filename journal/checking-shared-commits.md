@@ -1,0 +1,48 @@
+# Checking commits through streams
+
+[Shared commits](shared-commits.md) moved the point at which a client's write is safe. A model that did not write them read the design, the Spin model and the code, and gave the simulator its faults.
+
+## The problem
+
+The simulator required that an acknowledged entry be in some stripe that a quorum had synced. With streams that is too little: a stripe is worth nothing if no directory names its stream, or once the stream is trimmed.
+And about 90 directed tests failed with streams on, while others passed only because their faults no longer hit the stripe that mattered.
+
+## The options for the directed tests
+
+| Option | Outcome |
+| --- | --- |
+| Mend those that fail | Not enough, since it misses the tests that pass for no reason. |
+| Make `Holders` follow the stream | Rejected. The log's own extents, which large batches and every fallback use, would have gone untried. |
+| Run the groups twice, once with every batch in the log's own stripes | Chosen, for six groups. Tests that tear or count the log's own stripes run only that way, and streams have tests of their own. |
+
+## Planted bugs
+
+Each was planted alone, and met the new directed tests and up to 600 seeds. The six that seeds catch are in `testkit/plant_bugs.py`.
+
+| Bug | First seed | Directed tests |
+| --- | ---: | --- |
+| A batch frees what its owner has only in memory | 2 | Caught |
+| A grant ends before its entries are stored | 2 | Caught |
+| An heir goes on once one stream has answered | 39 | Caught |
+| A receipt counts after its grant has begun to end | 39 | Missed |
+| A lander confirms a commit that ends after the grant was closed | 5 | Missed at first |
+| An heir does not close the grant | Missed at first, and then 419 | Missed at first |
+| An owner opens its grant at a new lander without a proof | Missed | Missed twice, and then caught on `rs(10,4)` |
+| An heir collects batches of any grant | Missed | Missed at first, and then caught on `rs(10,4)` |
+| An heir ignores that a stream lost data | Missed | Caught |
+| An heir ignores that nobody vouched for a stream's end | Missed | Caught |
+
+The first four fell to the new check, which follows each promised entry through grants and trims, and needs no takeover to go wrong.
+
+Three directed tests had been written for exactly the bugs that they missed, and passed with them.
+The heir's own next grant closed the old one within milliseconds. A delayed receipt came after the owner had stopped waiting. A stranded owner soon noticed that it lacked nodes, and never tried to open its grant.
+And a late batch of one entry was always covered by the heir's first write. The tests now hold those windows open.
+
+## What it found
+
+- By reading, before the code was switched on: a read-only heir dropped acknowledged entries that followed a stripe which it could not prove and the stream had freed. And a takeover that stored two stripes would have made `recover` report missed writes.
+- By the old tests: [a log that waited for its streams was not vetted](bugs/log-that-awaits-its-streams-is-not-vetted.md), a listing refused sure entries that shared a stored run with an unsure one, and [two waits](bugs/streams-add-two-waits.md) that stay open.
+- By seeds: nothing in the product. Of 8,500 new ones, two failed by the simulator's own mistakes: a foreign disk in a node that had never joined (711276), and a check that read a cut-off node in place of its twin (713133).
+- Missed by all of these, and found by a tester: [one cut pair of nodes kept a log closed](bugs/heir-waits-for-a-lander-that-it-cannot-reach.md). Seeds demand progress only once every cut has healed.
+
+I also reported that `recover` would never create a named stream of which nothing is left. That was wrong: it already puts such a stream in doubt.
