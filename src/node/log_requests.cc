@@ -327,8 +327,7 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   server.Handle<Collect>([&host](Collect request) { return host.Answer(std::move(request)); });
   server.Handle<RelayedCollect>(
       [&cluster](RelayedCollect request) { return PassToLander(cluster, std::move(request)); });
-  server.Handle<VoidGrants>(
-      [&host](VoidGrants request) { return OnVoidGrants(host, std::move(request)); });
+  server.Handle<VoidGrants>([&host](VoidGrants request) { return OnVoidGrants(host, request); });
   server.Handle<Remind>([&host](Remind request) { return OnRemind(host, request); });
   server.Handle<ScrubLog>([&host](ScrubLog request) { return OnScrub(host, request); });
   server.Handle<CheckpointLog>(
