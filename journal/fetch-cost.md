@@ -12,6 +12,16 @@ Each figure is one run, and the old build ran just before the new one. The first
 | Shorten the serial stage (be183f2) | Fetched rows lie in a flat table. Headers have their own index in a write buffer. A run of `SET`s is not indexed for a look at a header. | With 16,000 in flight, 268,000 a second became 412,000. The log's turn went from 3.5 to 2.0 µs a request. That build had [the cheaper runtime](quiet-logs.md) too, which the turn does not use. |
 | Let connections rest beside jobs that read (611a280) | A lone job whose rows are in memory is ready at once. Beside real fetches, connections are read a quarter of a tick early. | Both builds at once, 4 nodes at 20,000 a second: 54.2 and 52.8 µs became 49.4 and 47.6. With 40 logs, 97 and 90 became 89 and 86. Write p50 did not change. |
 
+**Together with shared commits** (506bd8d against 88abfbe, in turns, at a load of 40 to 80):
+
+| | Before | After |
+| --- | --- | --- |
+| The top mixed rate, thousands a second; the aim is 350 | 96, 140, 130 | 397, 295, 293 |
+| The primary's µs a request there | 25, 23, 23 | 13, 13, 11 |
+| `bench/depth.py payments` on 6 million keys in 128 MiB, thousands a second | 13.1, 11.4 | 20.2, 20.7 |
+| Its peak of memory, MiB | 121, 120 | 120, 121 |
+| The same on 2 million keys in 64 MiB, thousands a second | 21.0 | 20.6 |
+
 **Wrong guesses.**
 
 - That the probes were the cost. A burst of 25 requests with 2.5 payments woke threads 3.8 times and the loop 3.5 times more than a blind one, each time on cold caches.

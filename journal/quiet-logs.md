@@ -67,3 +67,4 @@ Every DR node there makes two folders and three files for every log, which is tw
 
 At 50,000 blind writes a second, 4 + 16 nodes took 45 to 46 µs a write, against an aim of 25. DR took 27 of them, since each of its commits wakes 16 nodes twice.
 Idle nodes and the two etcds are about 11 of the whole. Letting such a log land, with a limit of 8 MiB a second for 1, left DR's wake-ups as they were, at 0.17 for each write, and was not kept.
+At a load of 90, where wake-ups are shared more, 88abfbe took 33 µs and 506bd8d 34. So none of this work helps that case.
