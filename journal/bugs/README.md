@@ -228,6 +228,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 
 ## Wall clocks measured outages
 
+- [A restarted ruler put the site's time ahead, and keys expired early](restarted-ruler-expires-keys-early.md)
 - [A boot during a guessed doubt drops its own outage](boot-in-a-guessed-doubt-drops-its-outage.md)
 - [Keys expire late on a booted site whose date once stepped back](keys-are-late-after-an-old-step-back.md)
 - [A right boot expires keys early if the peer had gone as far behind](peer-that-goes-behind-hides-an-error.md)

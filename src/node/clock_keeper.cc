@@ -327,6 +327,7 @@ Task<> ClockKeeper::KeepInStep() {
   for (Instant followed_at = Now();;) {
     const bool leads = co_await FollowParent() && !co_await FollowHolder();
     if (!leads) followed_at = Now();
+    if (leads && !IsRuler()) co_await Sharpen();
     if (IsRuler() ||
         (leads && (Now() >= followed_at + kHandover || clock_.Error() > kSmallError))) {
       // It is its own ruler, so it has no error while it stays so.
@@ -335,6 +336,25 @@ Task<> ClockKeeper::KeepInStep() {
     }
     // Children that asked together would wait for each other, and that counts as error.
     co_await Sleep(kRound / 2 + Duration(Random() % kRound.count()));
+  }
+}
+
+// A new ruler's error becomes the whole site's for good, and its fellows may know the time better.
+Task<> ClockKeeper::Sharpen() {
+  const Instant give_up = Now() + kHandover;
+  for (int tries = 0; tries < kTriesPerRound && clock_.Error() > kSmallError && Now() < give_up;) {
+    const Poll poll = co_await AskOthers(kAskedAtStart, /*hurry=*/true);
+    for (const Sample& sample : poll) {
+      const bool has_time = sample.basis == Basis::kAgreement &&
+                            sample.base.IsSameAs(clock_.base()) &&
+                            AreClose(sample.fix, clock_.fix());
+      if (has_time && sample.fix.ErrorNow() < clock_.Error()) Take(sample, Basis::kAgreement);
+    }
+    if (poll.size() > 1) {
+      ++tries;
+    } else {
+      co_await Sleep(kRetry);
+    }
   }
 }
 

@@ -69,6 +69,7 @@ class ClockKeeper {
   Task<bool> HeedFounder(MetaStore::Record record);
   void CheckAgainst(Poll poll);
   Task<> KeepInStep();
+  Task<> Sharpen();
   // Yields whether this node leads.
   Task<bool> FollowParent();
   Task<bool> FollowHolder();
