@@ -102,7 +102,10 @@ Task<> Store::MeasureSpace() {
 Task<> Store::Watch() {
   while (true) {
     co_await Sleep(kWatchPeriod);
-    const Result<> loaded = co_await Try(loaded_ ? journal_.Recover() : Load());
+    const bool was_replayed = journal_.recovered();
+    Result<> loaded = co_await Try(loaded_ ? journal_.Recover() : Load());
+    // A late replay brings back the copies that were deleted meanwhile.
+    if (!was_replayed && journal_.recovered()) loaded = co_await Try(Load());
     load_problem_ = loaded.Is(Fault::kIo) ? loaded.error().what() : "";
     resting_.PutOldToRest();
     co_await Blocking([files = files_] { files->WriteTails(); });

@@ -386,6 +386,21 @@ TEST(BlockStore, AFullDeviceCanBeRestartedReadAndEmptied) {
   EXPECT_TRUE(rig.Ask(FenceLog{kEpoch, Id(2)}).ok());
 }
 
+TEST(BlockStore, ListsACopyThatALateReplayBringsBack) {
+  Rig rig;
+  *rig.Append(Id(1), 0, "journaled");
+  rig.node.LosePower(sim::Drive::Unsynced::kLost);
+  rig.node.drive().capacity = 0;
+  rig.Start();
+  *rig.Ask(DeleteCopies{kEpoch, {Id(1)}});
+  ASSERT_TRUE(rig.Ask(ListCopies{Id(1).log})->copies.empty());
+  rig.node.drive().capacity = sim::Drive::kCapacity;
+  rig.world.RunFor(2s);
+  ASSERT_TRUE(rig.node.drive().Files().contains(PathOf(Id(1))));
+  EXPECT_EQ(rig.store->Logs(), std::vector{Id(1).log});
+  EXPECT_EQ(rig.Ask(ListCopies{Id(1).log})->copies.size(), 1);
+}
+
 // Leaves "efgh" in the copy's tail.
 void AppendUntilTheFileLags(Rig& rig) {
   for (const char* bytes : {"ab", "cd", "ef", "gh"}) {

@@ -20,6 +20,7 @@ class Journal {
   // Replays what an earlier run left, and throws if it cannot be read. If it cannot be written, it
   // is served from memory, and all records are refused until a later call has replayed it.
   Task<> Recover();
+  bool recovered() const { return recovered_; }
 
   // Whether an append of this size belongs here.
   bool Takes(size_t size) const;
