@@ -8,6 +8,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A 3x log waits after a power cut that takes its nodes one by one (open below ten nodes)](3x-log-waits-after-an-uneven-power-cut.md)
 - [A 3x log waits after a power cut of six nodes in uneven domains (open)](3x-log-waits-in-uneven-domains.md)
 - [A past that nothing running can tell from the present is served (no fix exists)](a-past-with-no-trace-in-reach-is-served.md)
+- [A branch that is written until OOM can stall the mirror on tiny disks (open)](full-branch-stalls-the-mirror.md)
 - [Catching up can fill a standby with dead rows, and it stays full (open)](catching-up-fills-a-standby.md)
 - [Commits through streams add two waits (open)](streams-add-two-waits.md)
 - [Disks with no room for the smallest merge stayed full (partly open)](disks-too-full-for-any-merge.md)
@@ -472,3 +473,6 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [An upgrade during a doubt of 0.3.0 misplaced new keys](upgrade-in-a-doubt-misplaces-keys.md)
 - [A past read of a log that kept no entry stopped its node](past-read-of-a-wholly-trimmed-log-aborts.md)
 - [A past read failed for an outage that had since been settled](settled-outage-still-fails-past-reads.md)
+- [A branch's log probed the cluster's peers](branch-probed-the-clusters-peers.md)
+- [A branch of a moment in an outage served expired keys](branch-in-an-outage-serves-expired-keys.md)
+- [A late replay of the journal left a copy that nothing deleted](late-replay-leaves-an-unknown-copy.md)

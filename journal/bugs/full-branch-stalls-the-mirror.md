@@ -1,0 +1,11 @@
+# A branch that is written until OOM can stall the mirror on tiny disks (open)
+
+**Found by** a model that tested branches.
+
+**Showed** With disks of 256 MiB, a branch took 93 MB. Overwrites at 2.5 MB/s then filled the rest, and DR confirmed nothing for 24 s. With 512 MiB there was no stall.
+
+**Cause** The room that a branch leaves does not follow the mirror's rate. Probably it was less than the entries that a full standby keeps for 15 s.
+
+**Tried** Stopping the branch a whole reserve sooner, which stays. The stall was then 18 s.
+
+**Test** None shows the stall. `Branches.GetNoSpaceWhileTheMirrorStillHasSome` checks the room that is left.
