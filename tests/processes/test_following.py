@@ -62,7 +62,7 @@ def test_clients_follow_a_switchover_a_disaster_and_the_old_primarys_return(
         client.pipeline([("SET", *account) for account in OPENING.items()])
     with contextlib.ExitStack() as stack:
         tellers = [stack.enter_context(contextlib.closing(
-            Teller(library, tmp_path, sites.addresses, sites.login | variables)))
+            Teller(library, tmp_path, sites.addresses, sites.login | variables | {"FOLLOWS": "1"})))
             for library in LIBRARIES]
         await_progress(tellers)
         sites.await_roles(east, dr)

@@ -1,4 +1,4 @@
-// Each current client library, connected to a cluster with the manual's settings, behind the few
+// Each current client library, connected to a cluster with its default settings, behind the few
 // calls that the tests make. `run` uses the library's own way to load and run the script.
 const fs = require("fs");
 const glide = require("@valkey/valkey-glide");
@@ -9,6 +9,8 @@ const nodeRedis = require("redis-6");
 const password = process.env.REDIS_PASSWORD;
 // If set, the connections use TLS, and trust the authorities in that file.
 const ca = process.env.REDIS_CA && fs.readFileSync(process.env.REDIS_CA);
+// If set, the clients have the manual's settings for following the primary instead.
+const follows = Boolean(process.env.FOLLOWS);
 
 function hostAndPort(address) {
   const [host, port] = address.split(":");
@@ -18,8 +20,11 @@ function hostAndPort(address) {
 const connectors = {
   async ioredis(addresses, source) {
     const client = new ioredis.Cluster(addresses.map(hostAndPort), {
-      clusterRetryStrategy: () => 100,
-      redisOptions: { password, tls: ca && { ca }, connectTimeout: 1000, socketTimeout: 3000 },
+      ...(follows && { clusterRetryStrategy: () => 100 }),
+      redisOptions: {
+        password, tls: ca && { ca },
+        ...(follows && { connectTimeout: 1000, socketTimeout: 3000 }),
+      },
     });
     client.defineCommand("script1", { lua: source });
     client.on("error", () => {});
@@ -42,11 +47,12 @@ const connectors = {
     const rootNodes = addresses.map((address) => ({ socket: hostAndPort(address) }));
     const socket = {
       ...(ca && { tls: true, ca }),
-      connectTimeout: 1000, socketTimeout: 3000, reconnectStrategy: () => 100,
+      ...(follows && { connectTimeout: 1000, socketTimeout: 3000, reconnectStrategy: () => 100 }),
     };
     const client = nodeRedis.createCluster({
-      rootNodes, scripts: { script1 }, defaults: { password, socket, pingInterval: 1000 },
-      topologyRefreshOnReconnectionAttemptStrategy: 200,
+      rootNodes, scripts: { script1 },
+      defaults: { password, socket, ...(follows && { pingInterval: 1000 }) },
+      ...(follows && { topologyRefreshOnReconnectionAttemptStrategy: 200 }),
     });
     client.on("error", () => {});
     await client.connect();
@@ -61,9 +67,9 @@ const connectors = {
     const client = await glide.GlideClusterClient.createClient({
       addresses: addresses.map(hostAndPort),
       useTLS: Boolean(ca),
-      periodicChecks: { duration_in_sec: 1 },
+      ...(follows && { periodicChecks: { duration_in_sec: 1 } }),
       advancedConfiguration: {
-        refreshTopologyFromInitialNodes: true,
+        ...(follows && { refreshTopologyFromInitialNodes: true }),
         tlsAdvancedConfiguration: ca && { rootCertificates: ca },
       },
       credentials: password && { password },

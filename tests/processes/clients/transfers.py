@@ -19,7 +19,7 @@ clients = {}
 def connect():
     nodes = [address.split(":") for address in addresses.split(",")]
     return RedisCluster(startup_nodes=[ClusterNode(host, int(port)) for host, port in nodes],
-                        password=PASSWORD, dynamic_startup_nodes=False,
+                        password=PASSWORD, dynamic_startup_nodes="FOLLOWS" not in os.environ,
                         **({"ssl": True, "ssl_ca_certs": CA} if CA else {}))
 
 
@@ -32,7 +32,8 @@ def transfer(source, target, receipt, cents):
             if "NAMES_ERA" in os.environ:
                 era = ["ERA", client.execute_command("HARBOR.ERA", receipt)]
             outcome = Script(client, SOURCE)([source, target, receipt], [cents])
-            if PASSWORD and not era or client.execute_command("HARBOR.WAIT", receipt, 200, *era):
+            if (PASSWORD and not era
+                    or client.execute_command("HARBOR.WAIT", receipt, 200, *era) == 1):
                 sys.stdout.write(f"{receipt} {outcome.decode()}\n")
                 sys.stdout.flush()
                 return

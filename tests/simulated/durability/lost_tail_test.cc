@@ -44,14 +44,16 @@ void ExpectToWait(Scenario& scenario, Site& site, std::string_view reason) {
 }
 
 TEST(LostTail, AMarkInEtcdStopsTheLog) {
-  Scenario scenario(InOwnStripes(QuietSite({1, 2}, 5)));
+  Scenario scenario(QuietSite({1, 2}, 5));
   Site& site = scenario.primary();
   scenario.Write(3);
   Backup backup(site);
   const Position last = scenario.Write(3);
+  // A stream has a record for each write, and its mark is the first to stop the log.
+  const Position mark = scenario.plan().options.open_log.landing_bytes > 0 ? 6 : last;
   scenario.RunFor(1s);
   backup.RestoreAllBut({});
-  ExpectToWait(scenario, site, fmt::format("etcd knows that {} was committed", last));
+  ExpectToWait(scenario, site, fmt::format("etcd knows that {} was committed", mark));
 }
 
 TEST(LostTail, HoldersThatAreUpAreHeardEvenIfTheyAnswerLast) {

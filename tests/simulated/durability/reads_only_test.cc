@@ -88,7 +88,7 @@ void LoseADiskAndBootAll(Scenario& scenario, Site& site) {
 }
 
 TEST(ReadsOnly, TheLastStripeIsServedFromEtcdOnceItNoLongerDecodes) {
-  Scenario scenario(InOwnStripes(WithValuesOf(100, QuietSite({1, 2}, 3))));
+  Scenario scenario(WithValuesOf(100, QuietSite({1, 2}, 3)));
   Site& site = scenario.primary();
   scenario.Write(3);
   Node& away = *TearAndRestart(scenario, site, 1).front();
@@ -589,7 +589,7 @@ TEST(OpenBug, TheLastNodeWithholdsWhatABusyStreamConfirmedLast) {
 
 // Clients' ports hold a request that gets kNotOwner, and send it again.
 TEST(ReadsOnly, AWriteIsHeldUnlessNodesStayAway) {
-  Scenario scenario(InOwnStripes(QuietSite({1, 2}, 3)));
+  Scenario scenario(QuietSite({1, 2}, 3));
   Site& site = scenario.primary();
   scenario.Write(3);
   TearAndRestart(scenario, site, 1);

@@ -19,7 +19,8 @@ Rebuilt LoseADisk(bool peer_needs_the_log) {
   plan.options.open_log.flush_interval = 1s;
   plan.options.open_log.extent_bytes = 500;
   plan.options.open_log.heartbeat_interval = 24h;
-  Scenario scenario(InOwnStripes(plan));
+  plan.options.open_log.store_interval = 1us;
+  Scenario scenario(plan);
   Site& site = scenario.primary();
   scenario.AwaitWatermark(scenario.Write());
   Rebuilt rebuilt;

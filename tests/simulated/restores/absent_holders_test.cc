@@ -79,6 +79,12 @@ class AbsentHolders : public LostEtcdTest {
     Boot(first);
   }
 
+  // A log's streams may be the first to miss them.
+  void ExpectToAwaitNodes() {
+    const bool lands = scenario_->plan().options.open_log.landing_bytes > 0;
+    ExpectClosed(lands ? "is not open: waiting for primary-" : kWaiting);
+  }
+
   void ExpectAllAfterAForcedRecover(std::string_view reason, Position last) {
     site_->BootStopped();
     ExpectClosed(reason);
@@ -106,16 +112,16 @@ class AbsentHolders : public LostEtcdTest {
 };
 
 TEST_F(AbsentHolders, AreAwaitedAfterEtcdIsRestored) {
-  Start(InOwnStripes(QuietSite({1, 2}, 14)));
+  Start(QuietSite({1, 2}, 14));
   const Position last = RestoreEtcdWithTrueHoldersOff(/*but=*/0);
-  ExpectClosed(kWaiting);
+  ExpectToAwaitNodes();
   ExpectAllAfterAForcedRecover("etcd is older than the disks", last);
 }
 
 TEST_F(AbsentHolders, AreAwaitedIfTooFewOthersAreLeftToDecodeTheirDirectory) {
-  Start(InOwnStripes(QuietSite({4, 2}, 24)));
+  Start(QuietSite({4, 2}, 24));
   const Position last = RestoreEtcdWithTrueHoldersOff(/*but=*/3);
-  ExpectClosed(kWaiting);
+  ExpectToAwaitNodes();
   ExpectAllAfterAForcedRecover("etcd is older than the disks", last);
 }
 
@@ -159,13 +165,13 @@ TEST_F(AbsentHolders, AreHeardThoughTheirDirectoryNeverGotASpareExtent) {
 }
 
 TEST_F(AbsentHolders, AreGivenUpByEvictingThem) {
-  Start(InOwnStripes(QuietSite({1, 2}, 14)));
+  Start(QuietSite({1, 2}, 14));
   const Position last = scenario_->Write(3);
   scenario_->RunFor(2s);
   const Nodes off = ThreeBystanders();
   CutPower(AllOf(*site_));
   Boot(AllBut(off));
-  ExpectClosed(kWaiting);
+  ExpectToAwaitNodes();
   site_->SetDuty(*off[0], Duty::kEvicted);
   EXPECT_GE(scenario_->ReadAll(*site_), last);
 }

@@ -12,7 +12,8 @@ constexpr LogId kLog = Scenario::kLog;
 constexpr size_t kWrites = 100;
 
 Plan ShortExtentsAndNoTables() {
-  Plan plan = InOwnStripes(MakePlan(Topology::kPair, {1, 2}));
+  Plan plan = MakePlan(Topology::kPair, {1, 2});
+  plan.options.open_log.store_interval = 1us;
   plan.options.open_log.extent_bytes = kKiB;
   plan.options.open_log.heartbeat_interval = 24h;
   plan.options.open_log.flush_interval = 24h;
