@@ -170,6 +170,31 @@ Bytes PointerFor(LogId log, const FoundDirectory& found, const std::set<LogId>& 
   return PackMeta(pointer);
 }
 
+std::vector<Bytes> PointersFor(const std::vector<LogId>& logs,
+                               std::vector<Result<FoundDirectory>>& found,
+                               const std::set<LogId>& granted, const View& before) {
+  std::vector<Bytes> pointers;
+  for (size_t i = 0; i < logs.size(); ++i) {
+    pointers.push_back(PointerFor(logs[i], *found[i], granted));
+  }
+  // Streams that were never made are not to exist afterwards.
+  while (IsLandingStream(logs[pointers.size() - 1]) && pointers.back().empty() &&
+         before.RevisionOf(OwnerKey(logs[pointers.size() - 1])) == 0) {
+    pointers.pop_back();
+  }
+  return pointers;
+}
+
+// An evicted node is not waited for: its disk is as good as empty.
+void ExcuseEvicted(const std::vector<Member>& nodes, std::vector<Member>& missing,
+                   std::vector<Member>& emptied) {
+  for (const Member& node : nodes) {
+    const auto is_it = [&node](const Member& other) { return other.name == node.name; };
+    if (node.duty != Duty::kEvicted || std::erase_if(missing, is_it) == 0) continue;
+    if (!node.left_no_directory) emptied.push_back(node);
+  }
+}
+
 // Leaves in `settings` only the branches that are open, and yields what is left of their logs. Such
 // a log may know of a later stage than any parent does, but nothing else of its settings counts.
 Task<std::vector<Result<FoundDirectory>>> FindBranches(Site& site, const DirectorySearch& search,
@@ -332,12 +357,7 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
   RestoreDuties(nodes, roster, emptied, live, before);
   // Or a takeover would wait for them.
   AddUnlisted(nodes, roster, /*evicted=*/true);
-  // An evicted node is not waited for: its disk is as good as empty.
-  for (const Member& node : nodes) {
-    const auto is_it = [&node](const Member& other) { return other.name == node.name; };
-    if (node.duty != Duty::kEvicted || std::erase_if(missing, is_it) == 0) continue;
-    if (!node.left_no_directory) emptied.push_back(node);
-  }
+  ExcuseEvicted(nodes, missing, emptied);
   CheckFewMissing(missing, emptied, initial.code);
 
   // After this no earlier owner can commit or delete anything, so the blocks stand still.
@@ -371,16 +391,9 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
   if (settings.version == 0 && before.settings.id == cluster) settings = before.settings;
   RequireSettingsOf(cluster, initial.logs, settings);
   auto of_branches = co_await FindBranches(site, search, settings, ask_etcd, check);
-  std::vector<Bytes> pointers;
-  for (size_t i = 0; i < logs.size(); ++i) {
-    recovery.logs_found += found[i]->pointer && i < initial.logs ? 1 : 0;
-    pointers.push_back(PointerFor(logs[i], *found[i], granted));
-  }
-  // Streams that were never made are not to exist afterwards.
-  while (pointers.size() > initial.logs && pointers.back().empty() &&
-         before.RevisionOf(OwnerKey(logs[pointers.size() - 1])) == 0) {
-    pointers.pop_back();
-  }
+  recovery.logs_found = std::ranges::count_if(std::span(found).first(initial.logs),
+                                              [](auto& log) { return log->pointer.has_value(); });
+  std::vector<Bytes> pointers = PointersFor(logs, found, granted, before);
   for (size_t i = 0; const LogId log : settings.branches.Logs(settings.logs)) {
     pointers.push_back(PointerFor(log, *of_branches.at(i++), granted));
   }
