@@ -20,6 +20,22 @@ One build (bf77e42) with switches, on an idle 32-core machine: `bench/targets.py
 
 A lone client made 1,284 writes a second in own stripes, and 896 through a stream.
 
+A later build, on another such machine and again once each, took 33.1 µs blind at a p99 of 22.5 ms, and 47.8 µs mixed at 34.8 ms. DR took 11.9 and 13.7.
+Its lone client, back in own stripes, made 1,225 writes a second. One log at 5,000 a second had a p99 of 6.7 ms with no stream, so the last row's p99 says little.
+
+## Failover
+
+That build, with `bench/targets.py kill pause --fill 0.02 --no-check`. A kill's figure is the worse of two, and each pause was made once.
+
+| Victim | Worst lag, ms: killed; paused | From the mark in etcd until the log opens, ms |
+| --- | ---: | ---: |
+| An owner, with own stripes | 201; not run | 40 to 41 |
+| An owner, with streams | 190; 573 | 38 to 45 |
+| An owner that is a lander too | 267; 617 | 117 to 144 |
+
+Collecting from a live lander takes 1 ms. The last row misses the aim of 200 ms, and was 277 before the takeovers overlapped.
+In two of its three cases the heir waited 50 to 70 ms for the stream's sealed extents to be read and unpacked. In the third, the stream's own search took 80 ms, for a reason not found.
+
 ## Choices
 
 A standby's landers already committed many logs in one stripe, so a primary uses the same streams, grants and requests. Its owner is the source too, and that changed these answers.
@@ -48,4 +64,4 @@ A standby's landers already committed many logs in one stripe, so a primary uses
 ## Not done
 
 On one machine all nodes' ticks coincide, so a stream commits about once a tick. On separate machines they do not, and a shared stream then commits back to back.
-A receipt could tell the sender the lander's phase. Nothing here was measured on separate machines.
+With a random phase for each node, a blind write took 38.5 µs instead of 33.1. A receipt could tell the sender the lander's phase, which would win that back. Nothing here was measured on separate machines.

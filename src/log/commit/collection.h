@@ -79,8 +79,9 @@ struct Collect {
   std::vector<LogId> streams;
   // The asker is an heir that serves only once it has stored the answer and ended the grant.
   bool stores_all = false;
+  Epoch since{};  // As the own grant that an heir has found names it for this stream.
   HARBOR_FIELDS(stream, log, order, grant, term, open_at, close, linearizable, shown, stored,
-                remind_ms, streams, stores_all);
+                remind_ms, streams, stores_all, since);
 };
 
 // Asks a log's owner to collect.

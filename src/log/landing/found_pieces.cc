@@ -16,6 +16,7 @@ void FoundPieces::Read(const Inheritance& found) {
   if (!found.pointer || context_.consent()) return;
   state_ = State::kReading;
   mishaps_ = found.state.mishaps;
+  ancestors_ = found.state.ancestors;
   std::vector<Extent> sealed;
   for (const Segment& segment : found.state.segments) {
     sealed.push_back(found.state.extents.at(segment.extent));
@@ -61,7 +62,8 @@ Task<Collected> FoundPieces::AnswerOnceRead(Collect request) {
     co_await changed_.Wait(give_up);
   }
   if (state_ != State::kRead) Fail(Fault::kNotOwner, "the landing stream is not open");
-  Collected answer{.context = context_.claim.epoch(), .mishaps = mishaps_};
+  Collected answer{.context = context_.claim.epoch(),
+                   .mishaps = MishapsToTell(mishaps_, ancestors_, request.since)};
   for (const auto& [piece, record] : pieces_) {
     const bool is_news = piece.grant == request.grant && piece.chunk.last > request.shown;
     if (piece.log == request.log && is_news) answer.chunks.push_back(piece.chunk);

@@ -34,6 +34,7 @@ class FoundPieces {
   State state_ = State::kSearching;
   StoredPieces pieces_;
   Mishaps mishaps_;
+  Lineage ancestors_;
   Signal changed_;
   SharedRounds proofs_;
   Scope scope_;

@@ -217,7 +217,7 @@ Task<Collected> Lander::AnswerNow(Collect request) {
   if (request.linearizable) co_await proof.Prove();
   Collected answer = hold_.Answer(request);
   answer.writable = context.writable();
-  answer.mishaps = state().mishaps;
+  answer.mishaps = MishapsToTell(state().mishaps, state().ancestors, request.since);
   if (!unsure_.empty()) answer.unsure.emplace();
   for (const Piece& piece : unsure_) {
     const bool is_news = piece.grant == request.grant && piece.chunk.last > request.shown;

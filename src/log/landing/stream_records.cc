@@ -10,13 +10,19 @@ constexpr size_t kLeastCompressedBytes = 4 * kKiB;
 
 Task<> ReadExtent(LogContext& context, Extent extent, StoredPieces& pieces) {
   for (uint64_t offset = 0; offset < extent.length;) {
-    const std::vector<Stripe> stripes =
+    std::vector<Stripe> stripes =
         co_await ReadStripes(context.cluster, extent, offset, context.options.extent_bytes,
                              Priority::kRead, context.ReportDamage());
-    for (const Stripe& stripe : stripes) {
-      std::ranges::move(PiecesIn(stripe), std::back_inserter(pieces));
-    }
     offset = stripes.back().next_offset;
+    // Heirs are waiting, and a stream's extents unpack to many megabytes.
+    StoredPieces more = co_await Blocking([stripes = std::move(stripes)] {
+      StoredPieces all;
+      for (const Stripe& stripe : stripes) {
+        std::ranges::move(PiecesIn(stripe), std::back_inserter(all));
+      }
+      return all;
+    });
+    std::ranges::move(more, std::back_inserter(pieces));
   }
 }
 
@@ -60,6 +66,15 @@ Task<StoredPieces> ReadPieces(LogContext& context, std::vector<Extent> extents) 
     *read->result;
   }
   co_return pieces;
+}
+
+Mishaps MishapsToTell(Mishaps recorded, const Lineage& ancestors, Epoch since) {
+  const auto later = std::ranges::find_if(
+      ancestors, [since](const Ancestor& one) { return one.last.epoch >= since; });
+  if (later != ancestors.begin() && later != ancestors.end() && later->last.epoch != since) {
+    recorded.lost_in = std::max(recorded.lost_in, later->last.epoch);
+  }
+  return recorded;
 }
 
 }  // namespace harbor

@@ -4,6 +4,7 @@
 
 #include "log/commit/collection.h"
 #include "log/directory/log_context.h"
+#include "log/format/lineage.h"
 
 namespace harbor {
 
@@ -16,5 +17,9 @@ std::vector<Piece> PiecesOf(const Chunk& record);
 StoredPieces PiecesIn(const Stripe& stripe);
 // In any order. Throws kUnavailable.
 Task<StoredPieces> ReadPieces(LogContext& context, std::vector<Extent> extents);
+
+// What to tell an heir whose grant was made in epoch `since`. A stream that does not descend from
+// that epoch's directory has lost data unawares.
+Mishaps MishapsToTell(Mishaps recorded, const Lineage& ancestors, Epoch since);
 
 }  // namespace harbor

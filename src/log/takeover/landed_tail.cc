@@ -40,7 +40,8 @@ Task<StreamsWord> CollectLanded(LogContext& context, Intent intent, Inheritance&
                           .close = state.grant.is_own(),
                           .linearizable = true,
                           .shown = stored,
-                          .stores_all = state.grant.is_own() && intent == Intent::kWrite};
+                          .stores_all = state.grant.is_own() && intent == Intent::kWrite,
+                          .since = state.grant.is_own() ? state.grant.Since(stream) : Epoch{}};
     const auto note = [&said = awaited[stream]](const Error& error) { said = error.what(); };
     answers.Add(Raw(stream), CollectAndReport(context.cluster, request, note));
   }

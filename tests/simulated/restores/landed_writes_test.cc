@@ -63,6 +63,46 @@ TEST_P(LandedWrites, AreMissedAfterRecoverIfNothingIsLeftOfTheirStream) {
   EXPECT_TRUE(FindLost(site(), kLog)) << scenario_->Describe();
 }
 
+TEST_P(LandedWrites, AreMissedAfterRecoverIfTheirStreamIsFromBeforeTheirGrant) {
+  Start();
+  const LogId stream = streams_[0];
+  std::map<std::string, sim::Drive::Image> earlier;
+  for (Node& node : site().nodes()) {
+    site().Boot(node);  // This moves its journal into the files.
+    site().etcd().cut_off.insert(node.name());
+  }
+  scenario_->RunFor(5s);
+  for (Node& node : site().nodes()) {
+    earlier[node.name()] = node.machine.drive().SyncedImage();
+  }
+  site().etcd().cut_off.clear();
+  for (int i = 0; i < 4; ++i) {
+    scenario_->Write();
+    scenario_->RunFor(3s);
+  }
+  WriteToStream();
+
+  const std::string folder = fmt::format("blocks/{}/", Raw(stream));
+  const auto is_streams = [&](const auto& file) { return file.first.starts_with(folder); };
+  for (Node& node : site().nodes()) {
+    node.machine.Crash();
+    node.machine.drive().LosePower(sim::Drive::Unsynced::kKept);
+    sim::Drive::Image image = node.machine.drive().SyncedImage();
+    std::erase_if(image.files, [&](const auto& file) {
+      return file.first.starts_with("blocks/journal") || is_streams(file);
+    });
+    std::ranges::copy_if(earlier[node.name()].files, std::inserter(image.files, image.files.end()),
+                         is_streams);
+    node.machine.drive().Restore(image);
+  }
+  site().etcd().Wipe();
+  site().BootStopped();
+  Recover();
+  scenario_->RunFor(20s);
+  EXPECT_EQ(site().Owner(kLog), nullptr);
+  EXPECT_TRUE(FindLost(site(), kLog)) << scenario_->Describe();
+}
+
 // Only the stream's pointer is out of date.
 TEST_P(LandedWrites, AreNotLostToAnEtcdFromBeforeTheirStreamMoved) {
   Start();
