@@ -624,3 +624,43 @@ It found none that hides a bug. No person has reviewed this, and nobody has revi
 | The reproduction of a wait that counts a forked peer forces the rebuilt site to start | As strict. It still reaches the fork, and its verdict is unchanged and passes. |
 | The earlier restorations, and the two bounds in `OneMoment.LetsLogsTrim...` | Stricter than what they replaced. Once a story has two boots that the peer did not hear apart, it demands no witness for the rest of its run. |
 | `narrowing.pml` may begin with a dip | Stricter: the old start remains, and one more weakening must fail. |
+
+## A model's review of the changes from 88abfbe
+
+A model that wrote none of them read the changes to tests, fixtures, checkers, planted bugs and models, from 88abfbe to 8b1547c5. No person has reviewed this, and nobody has reviewed what it restored.
+It ran the tests that `InOwnStripes` had taken off the default path with streams again, except that of `Pacing`. It judged the rest by reading.
+
+### Weaker, because the product is
+
+| Change | Verdict |
+| --- | --- |
+| A disk that knows more of a stream does not stop logs that opened without those entries | A weaker promise about a wrong answer: 0.3.0 stopped the log. It takes a loss on more than m disks that leaves no trace. It has no test. |
+| `LaterBlocks.*` run only in the log's own stripes | This hid [a bug](bugs/recovers-doubt-outlasts-the-true-disks.md), which now has an expected failure. The six cases still have no form with streams. |
+| `StuckLog.ThatIsIdle...` and the 4 s case of `PlannedMove.Awaits...` run only there | The old tests were right. With streams they are expected failures of [an open bug](bugs/streams-add-two-waits.md). |
+
+### Weaker without need, and restored
+
+| Change | Now |
+| --- | --- |
+| Three tests of `AbsentHolders`, two of etcd's mark, two of `ReadsOnly`, `Fading` and those of a rejoin beside a loss ran only in own stripes | They pass both ways. With streams, the first five expect the stream's message. `Fading` and the rejoins store each batch at once, to get as many extents. |
+| Every stock client got the manual's settings for following a primary, so none ran with its defaults | Only `test_following.py` uses those settings. It and `test_script_clients.py` pass. |
+
+### Weaker, with a reason
+
+| Change | Verdict |
+| --- | --- |
+| Two tests of fences, `Takeover.TornStripeIsWithheld...`, `PlannedMove.GoesAhead...`, `Scrub.ABadSectorPast...` and `Pacing.IdleLogsBeat...` run only in own stripes | Sound: their set-ups delay, tear or count those stripes. `StreamCommit.*` has the fences for streams. |
+| `LargeStart` bounds etcd's records with streams by the small site without them | Chosen after a failure: they grow 5.47 times, against 5.28. Accepted, since the old run remains and streams need fewer records at both sizes. The margin is 3%. |
+| The flood in `KeepingHistory` has 300 writes, not 200 | Sound: 200 barely passed the room, and so held nothing up. The assertions are the same. |
+| Two set-ups give no key a deadline | Sound: below full width an expiry cannot commit, and they had passed by the luck of their seed. |
+| No foreign disk goes into a node that never joined | Sound: a directed test demands that such a cluster stops. |
+| `lag` and `entries-read` are not compared with Redis 7.0 | Sound for `lag`, which has its own test. `entries-read` has none. |
+| Drives with rot may keep a dropped branch's copies | Wider than its reason, which is a bad sector in the journal. Only space is at stake. |
+
+### As strict
+
+- The golden bytes, renames, moved helpers and planted bugs that followed their code. The bytes of earlier releases are untouched.
+- Set-ups that now also stop, tear or spare a stream's owner, and the `--local` users, who behave as all users did. `ColdDisks` allows each stream the listing that it allows a log.
+- `test_overhead.py`, which checks its old bound with history off, and again without history's bytes. The committer's tick, which changed by design and is pinned exactly.
+- The simulator's checkers, and the later changes to `StreamCommit.*`, `Branches.*` and `own_grant.pml`.
+- The recorder of clients' requests. It calls a read late only if no position in the read's span explains it otherwise. It had judged by the first position that fitted.

@@ -1,6 +1,8 @@
 // etcd is lost, and every copy of a log's last directory is rolled back. One node has later blocks,
 // but is off during `recover`.
 
+#include <gtest/gtest-spi.h>
+
 #include "testkit/simulator/lost_etcd_fixture.h"
 
 namespace harbor::simulate {
@@ -30,12 +32,13 @@ class LaterBlocks : public LostEtcdTest, public testing::WithParamInterface<bool
     }
   }
 
-  void RecoverFromThePast(Code code, size_t nodes) {
+  void RecoverFromThePast(Code code, size_t nodes, bool lands = false) {
     Plan plan = QuietSite(code, nodes);
     plan.options.open_log.directory_bytes = 1 * kMiB;
     plan.options.open_log.extent_bytes = 1 * kKiB;
     plan.options.open_log.retention = 24h;
-    Start(InOwnStripes(plan));
+    if (lands) plan.options.open_log.store_interval = 1us;
+    Start(lands ? plan : InOwnStripes(plan));
     kept_ = scenario_->Write(3);
     scenario_->RunFor(15s);
     const Images past = TakeImages();
@@ -117,6 +120,22 @@ TEST_P(LaterBlocks, AreDeletedOnceAnOperatorGivesThemUp) {
   GiveUpTheRest();
   EXPECT_NE(site_->Owner(kLog), nullptr) << scenario_->Describe();
   EXPECT_EQ(std::ranges::count(CopiesOn(*late_, kLog, {}), blocks_.back()), 0);
+}
+
+using OpenBugOfLaterBlocks = LaterBlocks;
+INSTANTIATE_TEST_SUITE_P(SameOwner, OpenBugOfLaterBlocks, testing::Values(false));
+
+TEST_P(OpenBugOfLaterBlocks, ADoubtOfRecoverOutlastsTheReturnOfTheTrueDisks) {
+  if (MakePlan().options.open_log.landing_bytes == 0) GTEST_SKIP();
+  RecoverFromThePast({1, 2}, 12, /*lands=*/true);
+  site_->Boot(*late_);
+  scenario_->RunFor(30s);
+  ASSERT_TRUE(TryToRecover(/*force=*/true).ok());
+  ExpectClosed("blocks that are later");
+  RecoverFromTheTrueDisks();
+  scenario_->RunFor(60s);
+  const bool doubts = scenario_->Describe().find("blocks that are later") != std::string::npos;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(doubts), "doubts");
 }
 
 }  // namespace
