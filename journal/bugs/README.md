@@ -460,6 +460,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A new primary awaited a peer that was removed](founding-primary-awaits-a-removed-peer.md)
 - [A following user's WATCH could get READONLY](following-user-gets-readonly.md)
 - [Streams that were opening hid a log's problem](opening-streams-hide-a-logs-problem.md)
+- [A late lander split a node's logs over two messages](late-lander-splits-a-nodes-logs.md)
 - [`status` promised a promotion that `promote` refused](status-promises-a-refused-promotion.md)
 - [`status` blamed a promotion for an interrupted `rejoin`](interrupted-rejoin-is-called-a-promotion.md)
 - [Restored etcd members advised a `recover` that timed out](restored-etcd-members-advise-too-little.md)

@@ -28,7 +28,9 @@ std::optional<LogId> Landers::Choose(std::span<const LogId> streams, std::option
   for (const LogId stream : streams) {
     const Known& known = OfPresentLander(stream);
     if (stream == but || known.epoch == Epoch{} || Now() < known.failed_until) continue;
-    const Instant late_until = std::max(known.late_until, Now());
+    const PeerLink::KnownLander& lander = link_.LanderOf(stream);
+    const Instant late_until =
+        lander.late_in == lander.epoch ? std::max(lander.late_until, Now()) : Now();
     if (late_until >= best_late_until) continue;
     best = stream;
     best_late_until = late_until;
@@ -46,7 +48,9 @@ void Landers::NoteReceipt(Duration round_trip) {
 }
 
 void Landers::NoteLate(LogId stream) {
-  OfPresentLander(stream).late_until = Now() + kLateFor;
+  PeerLink::KnownLander& lander = link_.LanderOf(stream);
+  lander.late_in = lander.epoch;
+  lander.late_until = Now() + kLateFor;
   // It may be silent for good, and replaced.
   link_.SeekLander(peer_, stream);
 }

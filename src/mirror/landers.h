@@ -28,8 +28,7 @@ class Landers {
 
  private:
   struct Known {
-    Epoch epoch{};  // Of the lander that was late or failed.
-    Instant late_until{};
+    Epoch epoch{};  // Of the lander that failed.
     Instant failed_until{};
   };
 

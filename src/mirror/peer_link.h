@@ -80,8 +80,11 @@ class PeerLink {
     Address address;  // Empty until one is connected.
     Epoch epoch{};
     bool sought = false;
+    // All of the node's logs avoid it together, or they would need two messages a tick.
+    Epoch late_in{};
+    Instant late_until{};
   };
-  const KnownLander& LanderOf(LogId stream) { return landers_[stream]; }
+  KnownLander& LanderOf(LogId stream) { return landers_[stream]; }
   // Looks for a moment whether the stream has another lander, and connects to that.
   void SeekLander(const Peer& peer, LogId stream);
   // The next multiple of `interval` by the site's date. All logs get the same, though that drifts.
