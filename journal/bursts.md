@@ -27,3 +27,18 @@ a round trip, which is under 1.6 MB/s from 80 ms on, just when larger commits we
 The rate follows the CPU that was left, and was up to a fifth lower in the second column. A standby with less CPU than its primary's burst needs still falls behind.
 
 **Wrong guess:** that reading a backlog from the holders was the limit. After a cut of 2 s, a log of 37 MB/s lagged no more than 2.2 s, and caught up.
+
+## The sink's pace
+
+A sink asked for batches three commits apart, and up to 40 ms. A study found that this triples a commit which the trailer has doubled.
+Two logs at 160,000 writes a second, on a busy machine, three runs each in turns. The machine was busier for the last two rows.
+
+| Pace | Worst lag p50, ms | p99 | The standby's µs a write |
+| --- | --- | --- | --- |
+| As it was | 58 to 64 | 94 to 127 | 9.6 to 10.7 |
+| One commit apart | 49 to 52 | 64 to 67 | 18.3 to 19.2 |
+| As it was | 80 to 92 | 158 to 1,147 | 7.6 to 8.1 |
+| **Three apart, and up to 15 ms** | 60 to 63 | 100 to 121 | 9.9 to 10.7 |
+
+That does not cure overload. Offered twice their peak of about 2 million a second, 20 + 40 nodes lagged 6.7 s on one disk before this change, with syncs of up to 2 s. After it they lagged 4.9 s with the data in memory.
+In that run no stage of shipping took over 500 ms at p99, and loops were at most 20 ms late, so letting shipping go first on a loop was not built. Where the rest goes was not found.

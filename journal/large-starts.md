@@ -102,6 +102,10 @@ A longer run of that size, on a host that withheld 122 s, ended its first start 
 This one did have a storm of retries. Of 256,690 dials, 55,077 were to locate the peer and 49,855 for listings. 69,669 calls to locate timed out, and 54,895 connections were dropped as silent.
 The likely cause, not yet tested, is that all shippers turn to the peer's few listed addresses, give up on each handshake, and dial again. Those nodes would then never catch up. Backing off there is the next thing to try.
 
+Reading the code found a larger source of those dials. After a restart each takeover asks the peer about its log, and after 250 ms it called all twelve listed addresses, with no memory of the node's other calls.
+Now a node has at most 1,200 / N first contacts under way, and at least two, and waits 15 ms × N for each. `FirstContacts.*` tests that.
+**It was not enough.** At 398197e8, 667 + 333 nodes started in 77 s with 86,156 connections, but their restart had not ended after 130 s. That run counted no dials, so it does not show whether this storm is gone.
+
 ## What failed
 
 - The first relay waited two minutes for a request that was lost, as long as the relay answered other calls. 150 seeds missed that, and 1,000 had [13 failures](bugs/lost-relay-request-holds-up-a-join.md).
