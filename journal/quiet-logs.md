@@ -40,6 +40,9 @@ A node keeps each copy's file open from a write until its sync, since Linux may 
 A DR node among 16 holds a copy of every log, so with 320 it [rewrote every lap](bugs/hundreds-of-logs-rewrote-every-lap.md). We found that by reading, and showed it in a simulated disk.
 At 60,000 writes a second for 15 s no lap had ended, and the worst lag was 115 ms.
 
+On an idle 32-core machine, with 32 + 16 nodes at 160,000 mixed requests a second, the lag of 320 logs was 1.9 s at 25510fa. At 398197e, which has that fix among other changes, its p99 was 508 ms, and 270 with the disks in memory.
+They took 92 + 34 µs a request there. With 32 logs the figures were 81 ms and 53 + 17 µs, or 66 + 17 with ten times the connections.
+
 ## A lightly loaded log
 
 Two pairs at once, 4 + 16 nodes at 20,000 mixed requests a second, on a machine with a load of about 200:
