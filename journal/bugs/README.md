@@ -11,6 +11,8 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A branch that is written until OOM can stall the mirror on tiny disks (open)](full-branch-stalls-the-mirror.md)
 - [Catching up can fill a standby with dead rows, and it stays full (open)](catching-up-fills-a-standby.md)
 - [Commits through streams add two waits (open)](streams-add-two-waits.md)
+- [A disk that knows more of a stream stops no log (open)](late-blocks-of-a-stream-stop-no-log.md)
+- [A restarted ruler put the site's time ahead, and keys expired early (partly open)](restarted-ruler-expires-keys-early.md)
 - [Disks with no room for the smallest merge stayed full (partly open)](disks-too-full-for-any-merge.md)
 - [A full standby took no deletes, and trims what a consistent promotion needs (partly open)](full-standby-cannot-free-itself.md)
 - [Large values take a node past a small `storage.memory` (open)](large-values-pass-a-small-memory.md)
@@ -230,7 +232,6 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 
 ## Wall clocks measured outages
 
-- [A restarted ruler put the site's time ahead, and keys expired early](restarted-ruler-expires-keys-early.md)
 - [A boot during a guessed doubt drops its own outage](boot-in-a-guessed-doubt-drops-its-outage.md)
 - [Keys expire late on a booted site whose date once stepped back](keys-are-late-after-an-old-step-back.md)
 - [A right boot expires keys early if the peer had gone as far behind](peer-that-goes-behind-hides-an-error.md)

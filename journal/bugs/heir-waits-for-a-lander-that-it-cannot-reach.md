@@ -2,7 +2,7 @@
 
 **Found by** a model that cut pairs of nodes, before any release had commits through streams.
 
-**Showed** Two of twelve nodes could not reach each other, and one was a lander. The other inherited a log, which stayed closed until the cut healed.
+**Showed** Two of twelve nodes could not reach each other, and one was a lander. The other inherited a log, which stayed closed until the cut healed. On a standby, also in 0.3.0, the same cut stopped a log's reads and its shipping.
 
 **Cause** A takeover needs only a quorum of holders, but every lander of its grant. The two nodes did not ping each other, so neither was marked down, and the heir asked the same way for ever.
 

@@ -1,4 +1,4 @@
-# A restarted ruler put the site's time ahead, and keys expired early
+# A restarted ruler put the site's time ahead, and keys expired early (partly open)
 
 **Found by** a model that recorded clients through faults, before any release had rulers.
 
@@ -6,6 +6,6 @@
 
 **Cause** The node took its time from one slow answer, which is off by up to half of the call. It then made its clock the ruler at once, just because its error was large, and a ruler has no error.
 
-**Fix** Before it does so, it asks its fellows again, up to three times or for 5 s, and takes the most exact answer. If all of those are slow too, the error of the best one still becomes the site's.
+**Fix** Before it does so, it asks its fellows again, up to three times or for 5 s, and takes the most exact answer. If all of those are slow too, the error of the best one still becomes the site's: with every node stuttering, deadlines came 9 to 52 ms early in five runs of eight.
 
-**Test** `SteadyClock.IsNotPutAheadByARulerThatRestartsWhileItsFellowsStall`.
+**Test** `SteadyClock.IsNotPutAheadByARulerThatRestartsWhileItsFellowsStall` and `OpenBug.ARulerThatRestartsWhileEveryAnswerIsSlowPutsTheTimeAhead`.

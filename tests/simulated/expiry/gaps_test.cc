@@ -197,7 +197,8 @@ TEST(SteadyClock, IsBegunOnceByNodesThatBootTogether) {
   }
 }
 
-TEST(SteadyClock, IsNotPutAheadByARulerThatRestartsWhileItsFellowsStall) {
+// The ruler restarts three times, while its fellows stall. Afterwards they are still `late`.
+Duration ShiftAfterRestartsOfTheRuler(Duration late) {
   Clocks clocks(TwoLogs(Topology::kAlone));
   Site& site = clocks.primary();
   Node& first = *std::ranges::min_element(site.nodes(), {}, &Node::id);
@@ -217,14 +218,23 @@ TEST(SteadyClock, IsNotPutAheadByARulerThatRestartsWhileItsFellowsStall) {
     clocks.intercept = [&](const Scenario::Message& message) {
       const bool asks = message.method == "node.clock" && message.reply == nullptr &&
                         message.from.name == first.name();
-      const Duration left = std::max<Duration>(stall_ends - clocks.world().elapsed(), 0s);
+      const Duration left = std::max<Duration>(stall_ends - clocks.world().elapsed(), late);
       return Scenario::Fate{.delay = asks ? left : 0s};
     };
     site.Boot(first);
     clocks.RunFor(10s);
     clocks.intercept = nullptr;
   }
-  EXPECT_LT(std::chrono::abs(steady() - before) / 1ms, 5);
+  return steady() - before;
+}
+
+TEST(SteadyClock, IsNotPutAheadByARulerThatRestartsWhileItsFellowsStall) {
+  EXPECT_LT(std::chrono::abs(ShiftAfterRestartsOfTheRuler(0s)) / 1ms, 5);
+}
+
+TEST(OpenBug, ARulerThatRestartsWhileEveryAnswerIsSlowPutsTheTimeAhead) {
+  const int64_t shift_ms = ShiftAfterRestartsOfTheRuler(40ms) / 1ms;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(shift_ms, 5), "shift_ms");
 }
 
 // A call that is slow one way only puts its caller's time off by half of that, and nothing shows in
