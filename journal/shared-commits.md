@@ -35,6 +35,7 @@ That build, with `bench/targets.py kill pause --fill 0.02 --no-check`. A kill's 
 
 Collecting from a live lander takes 1 ms. The last row misses the aim of 200 ms, and was 277 before the takeovers overlapped.
 In two of its three cases the heir waited 50 to 70 ms for the stream's sealed extents to be read and unpacked. In the third, the stream's own search took 80 ms, for a reason not found.
+The unpacking has since moved to other threads, which was not timed on an idle machine.
 
 ## Choices
 

@@ -226,6 +226,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [Peers that answered missed a lost end](peers-that-answer-miss-a-lost-end.md)
 - [`recover` fell back to an old directory](recover-falls-back-to-an-old-directory.md)
 - [`recover` started a wiped log or landing stream empty](recover-starts-a-wiped-log-empty.md)
+- [A log went on though its stream was older than its grant](stream-older-than-its-grant.md)
 - [`recover` trusted a rolled-back disk, and the good copies were deleted](recover-trusts-a-rolled-back-disk.md)
 - [`recover` with an older copy of the file deleted logs](recover-with-an-older-file-deletes-logs.md)
 - [An emptied standby node vouched for a rebuilt primary](emptied-node-vouches-for-a-rebuilt-primary.md)
