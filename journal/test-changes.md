@@ -627,14 +627,14 @@ It found none that hides a bug. No person has reviewed this, and nobody has revi
 
 ## A model's review of the changes from 88abfbe
 
-A model that wrote none of them read the changes to tests, fixtures, checkers, planted bugs and models, from 88abfbe to 8b1547c5. No person has reviewed this, and nobody has reviewed what it restored.
+A model that wrote none of them read the changes to tests, fixtures, checkers, planted bugs and models, from 88abfbe to 7509dc59. No person has reviewed this, and nobody has reviewed what it restored.
 It ran the tests that `InOwnStripes` had taken off the default path with streams again, except that of `Pacing`. It judged the rest by reading.
 
 ### Weaker, because the product is
 
 | Change | Verdict |
 | --- | --- |
-| A disk that knows more of a stream does not stop logs that opened without those entries | A weaker promise about a wrong answer: 0.3.0 stopped the log. It takes a loss on more than m disks that leaves no trace. It has no test. |
+| A disk that knows more of a stream does not stop logs that opened without those entries | A weaker promise about a wrong answer: 0.3.0 stopped the log. It takes a loss on more than m disks that leaves no trace. It is open, and `LateStreamBlocks` is its expected failure. |
 | `LaterBlocks.*` run only in the log's own stripes | This hid [a bug](bugs/recovers-doubt-outlasts-the-true-disks.md), which now has an expected failure. The six cases still have no form with streams. |
 | `StuckLog.ThatIsIdle...` and the 4 s case of `PlannedMove.Awaits...` run only there | The old tests were right. With streams they are expected failures of [an open bug](bugs/streams-add-two-waits.md). |
 
