@@ -41,7 +41,7 @@ And a late batch of one entry was always covered by the heir's first write. The 
 ## What it found
 
 - By reading, before the code was switched on: a read-only heir dropped acknowledged entries that followed a stripe which it could not prove and the stream had freed. And a takeover that stored two stripes would have made `recover` report missed writes.
-- By reading, and then by a test: [a disk that knows more of a stream stops no log](bugs/late-blocks-of-a-stream-stop-no-log.md), which stays open.
+- By reading, and then by a test: [a disk that knows more of a stream stops no log](bugs/late-blocks-of-a-stream-stop-no-log.md).
 - By the old tests: [a log that waited for its streams was not vetted](bugs/log-that-awaits-its-streams-is-not-vetted.md), a listing refused sure entries that shared a stored run with an unsure one, and [two waits](bugs/streams-add-two-waits.md) that stay open.
 - By seeds: nothing in the product. Of 8,500 new ones, two failed by the simulator's own mistakes: a foreign disk in a node that had never joined (711276), and a check that read a cut-off node in place of its twin (713133).
 - Missed by all of these, and found by a tester: [one cut pair of nodes kept a log closed](bugs/heir-waits-for-a-lander-that-it-cannot-reach.md). Seeds demand progress only once every cut has healed.

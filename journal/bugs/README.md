@@ -11,7 +11,6 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A branch that is written until OOM can stall the mirror on tiny disks (open)](full-branch-stalls-the-mirror.md)
 - [Catching up can fill a standby with dead rows, and it stays full (open)](catching-up-fills-a-standby.md)
 - [Commits through streams add two waits (open)](streams-add-two-waits.md)
-- [A disk that knows more of a stream stops no log (open)](late-blocks-of-a-stream-stop-no-log.md)
 - [A restarted ruler put the site's time ahead, and keys expired early (partly open)](restarted-ruler-expires-keys-early.md)
 - [Disks with no room for the smallest merge stayed full (partly open)](disks-too-full-for-any-merge.md)
 - [A full standby took no deletes, and trims what a consistent promotion needs (partly open)](full-standby-cannot-free-itself.md)
@@ -464,6 +463,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A following user's WATCH could get READONLY](following-user-gets-readonly.md)
 - [Streams that were opening hid a log's problem](opening-streams-hide-a-logs-problem.md)
 - [A late lander split a node's logs over two messages](late-lander-splits-a-nodes-logs.md)
+- [A disk that knew more of a stream stopped no log](late-blocks-of-a-stream-stop-no-log.md)
 - [`status` promised a promotion that `promote` refused](status-promises-a-refused-promotion.md)
 - [`status` blamed a promotion for an interrupted `rejoin`](interrupted-rejoin-is-called-a-promotion.md)
 - [Restored etcd members advised a `recover` that timed out](restored-etcd-members-advise-too-little.md)

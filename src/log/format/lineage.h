@@ -15,11 +15,13 @@ struct Ancestor {
   uint64_t first_serial = 0;
   // If `recover` took that directory from the disks: the serial of the last log extent it named.
   uint64_t recovered_through = 0;
+  // And the streams of its own grant. See log/takeover/recovered_streams.h.
+  std::vector<LogId> recovered_streams;
 
   bool Has(const CopyId& copy) const {
     return copy.epoch == last.epoch && first_serial <= copy.serial && copy.serial <= last.serial;
   }
-  HARBOR_FIELDS(last, first_serial, recovered_through);
+  HARBOR_FIELDS(last, first_serial, recovered_through, recovered_streams);
 };
 
 // Oldest first. Nothing is known of the epochs before the first.

@@ -1,5 +1,6 @@
 #include "log/owner/log_store.h"
 
+#include "log/takeover/recovered_streams.h"
 #include "log/takeover/witnesses.h"
 
 namespace harbor {
@@ -23,6 +24,7 @@ LogStore::LogStore(LogContext& own_context, TakenOver& taken, Repairer& repairer
   context.Release(std::move(taken.inherited));
   context.SetRepair(repair.get());
   upkeep_.Spawn(VetNewcomers(context, state()));
+  upkeep_.Spawn(CloseOnDoubtedStream(context, state().ancestors));
   upkeep_.Spawn(context.writable() ? KeepMark(std::move(last_change)) : CloseOnceWritable());
   if (!taken.asked.empty()) upkeep_.Spawn(CloseOnceANodeStarts(std::move(taken.asked)));
 }

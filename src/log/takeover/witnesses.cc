@@ -14,6 +14,7 @@
 #include "log/takeover/directory_remains.h"
 #include "log/takeover/later_copies.h"
 #include "log/takeover/newcomers.h"
+#include "log/takeover/recovered_streams.h"
 #include "storage/blocks/directory_listing.h"
 
 namespace harbor {
@@ -220,6 +221,17 @@ Task<> StayClosedIfMarked(LogContext& context, const Lineage& ancestors) {
   }
 }
 
+// It goes on looking too.
+Task<> AwaitRecoveredStreams(LogContext& context, const Lineage& ancestors) {
+  constexpr auto kWait = Standing::Searching::Wait::kStreams;
+  while (const auto doubt = co_await FindDoubtedStream(context.cluster, ancestors)) {
+    context.standing.Become(Standing::Searching{.wait = kWait, .reason = *doubt});
+    co_await Sleep(kLookAgainInterval);
+    co_await RequireNoWitness(context, ancestors);
+  }
+  context.standing.EndWait(kWait);
+}
+
 // A search that follows an old pointer may wait for ever, for blocks that were rightly deleted, or
 // for streams whose pointers are as old. It fills in `ancestors` meanwhile.
 Task<> WatchForWitness(LogContext& context, const Lineage& ancestors, CopyId directory) {
@@ -279,11 +291,15 @@ Task<Inheritance> InheritUnlessInDoubt(LogContext& context, Intent intent, AskPe
   }
   co_await RequireSettingsAsLate(context, found.state.settings.version);
   co_await StayClosedIfMarked(context, ancestors);
+  co_await AwaitRecoveredStreams(context, ancestors);
   // An operator who accepts a loss gives up whatever went beyond.
   const bool may_have_missed =
       found.pointer && !context.consent() &&
       GenerationOf(pointer.directory.id.epoch) < GenerationOf(context.claim.epoch());
-  if (may_have_missed) ancestors.back().recovered_through = found.last_extent.serial;
+  if (may_have_missed) {
+    ancestors.back().recovered_through = found.last_extent.serial;
+    if (found.state.grant.is_own()) ancestors.back().recovered_streams = found.state.grant.streams;
+  }
   ancestors.push_back(OwnDirectories(context.ids));
   if (may_have_missed) co_await RequireNoLaterBlocks(context, ancestors);
   // A log that an operator has emptied has given up all earlier directories.

@@ -1,8 +1,6 @@
 // etcd is lost, and every disk but one goes back. That one has later blocks of a landing stream,
 // and is off during `recover`.
 
-#include <gtest/gtest-spi.h>
-
 #include "testkit/simulator/lost_extents.h"
 #include "testkit/simulator/operator.h"
 #include "testkit/simulator/stream_commit_fixture.h"
@@ -11,7 +9,7 @@ namespace harbor::simulate {
 namespace {
 
 using LateStreamBlocks = StreamCommitTest;
-INSTANTIATE_TEST_SUITE_P(OpenBug, LateStreamBlocks, testing::Values(Code{4, 2}));
+INSTANTIATE_TEST_SUITE_P(Codes, LateStreamBlocks, testing::Values(Code{4, 2}));
 
 TEST_P(LateStreamBlocks, StopTheLogsThatOpenedWithoutThem) {
   Plan plan = WithSpareNodes(24);
@@ -54,8 +52,12 @@ TEST_P(LateStreamBlocks, StopTheLogsThatOpenedWithoutThem) {
   site().Boot(*late);
   scenario_->Await("the stream's stop", [&] { return FindLost(site(), stream).has_value(); });
   scenario_->RunFor(20s);
-  const bool is_served = site().Owner(kLog) != nullptr;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_served), "is_served");
+  EXPECT_EQ(site().Owner(kLog), nullptr);
+
+  ASSERT_TRUE(Accept(*scenario_, site(), stream, FindLost(site(), stream)->remedy).ok());
+  scenario_->Await("the log's loss", [&] { return FindLost(site(), kLog).has_value(); });
+  ASSERT_TRUE(Accept(*scenario_, site(), kLog, AcceptedLoss::kTail).ok());
+  EXPECT_GE(scenario_->ReadAll(site()), kept);
 }
 
 }  // namespace
