@@ -31,7 +31,7 @@ Only the chosen options were built, so the others have no figures.
 
 ## Checks
 
-The model has 380,724 states, and eight weakened rules fail. Of 1,100 seeds with branches, one failed, on the late replay.
+The model has 380,724 states, and eight weakened rules fail. Of 1,100 seeds with branches, one failed, on the late replay. Seed 306 catches a pin that is released too early.
 
 ## Timings
 
@@ -46,3 +46,7 @@ The model has 380,724 states, and eight weakened rules fail. Of 1,100 seeds with
 | Beside a branch at a tenth of the load | 71, 68, 63 |
 
 A branch of the present waits until every log has an entry after its moment, which probably explains its extra second.
+
+The same row ran once at full size on a machine of its own, at bf2dafa4; [the manual](../docs/drills.md#what-it-costs) has the figures. Its virtual cores waited 918 s in all for the host during the 241 s.
+Making a branch stayed within 10 s, but took about 1.4 times as long with ten times the data, where the aim was no longer. Both were timed just after an unpaced fill, so a longer replay or busier compactions may be the cause. That was not traced.
+The lag beside a branch was 1.17, 1.00 and 1.26 times that of the turn before, against an aim of 1.25.
