@@ -480,3 +480,4 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A branch's log probed the cluster's peers](branch-probed-the-clusters-peers.md)
 - [A branch of a moment in an outage served expired keys](branch-in-an-outage-serves-expired-keys.md)
 - [A late replay of the journal left a copy that nothing deleted](late-replay-leaves-an-unknown-copy.md)
+- [`branch drop` believed an etcd that had just been emptied](drop-believes-an-emptied-etcd.md)

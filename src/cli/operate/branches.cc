@@ -170,7 +170,10 @@ Task<> DropBranch(Site& site, Branch branch) {
     if (found->stage != Stage::kOpen) return settings.branches.End(branch.number);
     settings.branches.Advance(branch.number, Stage::kClosing);
   });
-  if (closing.branches.Numbered(branch.number) == nullptr) co_return;
+  if (closing.branches.HasEnded(branch.number)) co_return;
+  if (closing.branches.Numbered(branch.number) == nullptr) {
+    Fail(Fault::kUnavailable, "etcd has lost the branch; run 'harbor recover', and then this");
+  }
   const std::vector<LogStatus> logs = co_await LogsOfBranch(site, branch);
   auto closed = co_await Try(site.ForEachLog<void>(
       [&](LogId parent) { return CloseLog(site, logs[Raw(parent)], closing.version); }));

@@ -272,6 +272,12 @@ TEST(Branches, GoOnThroughPromotionRejoinAndReseed) {
   drill.End();
 }
 
+TEST(Branches, AreNotCalledDroppedByAnEtcdThatNeverHadThem) {
+  Drill drill;
+  Console console(drill.dr());
+  EXPECT_TRUE(drill.Attempt(DropBranch(console, {12, "drill"})).Is(Fault::kUnavailable));
+}
+
 // Their logs have the same ids.
 TEST(Branches, OfTwoSitesNeverMeet) {
   Drill drill;
