@@ -4,8 +4,8 @@
 
 **Showed** A drop succeeded while etcd was being lost, and `recover` brought the branch back.
 
-**Cause** By the seed's log and the code, a new cluster had been founded in the empty etcd, and the command took the missing branch for one that had ended. The seed was not run again with the fix.
+**Cause** A new cluster had been founded in the empty etcd, and the command took the missing branch for one that had ended.
 
-**Fix** It succeeds only if the settings show that the number was given and has ended.
+**Fix** It succeeds only if the settings show that the number was given and has ended. With that alone added to its commit, the seed gets the new error and passes.
 
 **Test** `Branches.AreNotCalledDroppedByAnEtcdThatNeverHadThem`.
