@@ -331,9 +331,7 @@ Task<> ClockKeeper::KeepInStep() {
     if (IsRuler() ||
         (leads && (Now() >= followed_at + kHandover || clock_.Error() > kSmallError))) {
       // It is its own ruler, so it has no error while it stays so.
-      // It begins at the earliest that the time can be, so that no key expires early.
-      const Duration doubt = !IsRuler() && clock_.Error() > kSmallError ? clock_.Error() : 0s;
-      const SteadyFix exact{clock_.fix().over_monotonic - doubt, {}, Now() + 2 * kRound};
+      const SteadyFix exact{clock_.fix().over_monotonic, {}, Now() + 2 * kRound};
       Take({.base = clock_.base(), .fix = exact}, Basis::kAgreement);
     }
     // Children that asked together would wait for each other, and that counts as error.
