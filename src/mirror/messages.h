@@ -85,9 +85,10 @@ struct SinkState {
   bool wants_rows = false;  // It has been emptied, perhaps because the whole log does not fit.
   bool lacks_room = false;  // It would refuse again what the source is waiting to send.
   std::optional<SinkTime> time;
+  FormatLevel level = FormatLevel::kUnknown;  // Of its log, which takes nothing from a higher one.
   HARBOR_FIELDS(takes_entries, last, last_term, has_source_last, reign, followed, origin_name,
                 filter, seed, may_go_back, progress, primaries, damage, wants_rows, lacks_room,
-                time);
+                time, level);
 };
 
 // Asks, linearizably, where the sink stands. kCorrupt: its log is closed for having lost data.
@@ -145,8 +146,9 @@ struct Batch {
   Chunk chunk;
   Reign reign;  // Of the sender's log.
   std::optional<SourceTime> time;
-  NodeId sender{};  // All of one node's logs are granted the same streams.
-  HARBOR_FIELDS(route, term_before, term, filter, lag_ms, chunk, reign, time, sender);
+  NodeId sender{};                           // All of one node's logs are granted the same streams.
+  FormatLevel level = FormatLevel::kNewest;  // Of the sender's log, once it had read the entries.
+  HARBOR_FIELDS(route, term_before, term, filter, lag_ms, chunk, reign, time, sender, level);
 };
 
 // Of a batch that is sent to a lander.
@@ -217,8 +219,10 @@ struct SeedRows {
   Reign reign;                       // Of the sender's log.
   std::optional<Widening> widening;  // If the rows lack older keys that the filter keeps.
   RowTally tally;                    // Of the rows so far, with these.
+  // Of the sender's log, once it had read the rows.
+  FormatLevel level = FormatLevel::kNewest;
   HARBOR_FIELDS(route, era, start, history, filter, row_format, from_row, next_row, rows, newest,
-                newest_term, follows, follows_term, reign, widening, tally);
+                newest_term, follows, follows_term, reign, widening, tally, level);
 };
 
 }  // namespace harbor

@@ -7,7 +7,7 @@
 namespace harbor {
 
 // What kind of problem shipping has. All but the first need an operator.
-enum class Obstacle : uint8_t { kOther, kFork, kNeedsSeed, kStranger, kTooNarrow };
+enum class Obstacle : uint8_t { kOther, kFork, kNeedsSeed, kStranger, kTooNarrow, kLowerLevel };
 
 struct PeerStatus {
   std::optional<Position> watermark;

@@ -13,17 +13,19 @@ class Site {
   static constexpr Duration kPatience = 30s;
   static constexpr size_t kParallel = 128;
 
-  Site(std::string name, Network& network, MetaStore& meta)
-      : name_(std::move(name)), network_(network), meta_(meta) {}
+  Site(std::string name, Network& network, MetaStore& meta, FormatLevel ceiling = BuildCeiling())
+      : name_(std::move(name)), network_(network), meta_(meta), ceiling_(ceiling) {}
 
   const std::string& name() const { return name_; }
   Network& network() { return network_; }
   MetaStore& meta() { return meta_; }
+  FormatLevel ceiling() const { return ceiling_; }  // Of the operator's command.
   // Empty before the first Refresh. Calls refresh it as they need.
   const View& view() const { return view_; }
   const Settings& settings() const { return view_.settings; }
 
-  // Reads the view from etcd. Throws kUnavailable if no node has created the cluster yet.
+  // Reads the view from etcd. Throws kUnavailable if no node has created the cluster yet, and
+  // kRefused if its level is above the ceiling.
   Task<> Refresh();
   // Refresh, for a command that will change something. Throws kRefused if etcd is from a backup.
   Task<> RefreshToChange();
@@ -86,6 +88,7 @@ class Site {
   std::string name_;
   Network& network_;
   MetaStore& meta_;
+  FormatLevel ceiling_;
   View view_;
   Instant view_read_at_ = Instant::min();
   Mutex refreshing_;

@@ -3,6 +3,7 @@
 // A node's record in etcd.
 
 #include "core/base/fullness.h"
+#include "core/base/level.h"
 #include "core/runtime/rpc.h"
 
 namespace harbor {
@@ -13,6 +14,7 @@ enum class Duty : uint8_t { kServing = 1, kDraining = 2, kEvicted = 3 };
 enum class Symptom : uint8_t { kDisk = 1, kCpu = 2, kNetwork = 3 };
 
 // Nodes of different ones refuse each other, and the earlier cannot read the later's records.
+// It grows no more, since releases from 0.4.0 on differ only in their ceilings.
 constexpr uint8_t kRelease = 4;
 
 struct Member {
@@ -42,6 +44,7 @@ struct Member {
   // Its logs write enough for a landing stream of its own. It decides only where batches go.
   bool busy = false;
   Headroom headroom = Headroom::kAmple;  // It decides only when history and branches give way.
+  FormatLevel ceiling = FormatLevel::kUnknown;  // Of the build with which it last joined.
 
   NodeId id() const;
   void SetDuty(Duty to) { duty_changes += std::exchange(duty, to) != to ? 1 : 0; }
@@ -58,7 +61,7 @@ struct Member {
   HARBOR_FIELDS(name, domain, address, link_address, client_address, http_address, incarnation, up,
                 since_ms, stopping, fullness, duty, slow, symptom, warming, release, duty_changes,
                 readmitted, left_no_directory, dropped, bars_earlier_releases, machine, busy,
-                headroom);
+                headroom, ceiling);
 };
 
 NodeId NodeIdOf(std::string_view name);

@@ -27,7 +27,8 @@ Settings Settings::OfLog(LogId log) const {
           .role = is_open ? RoleState(roles::Branch{branch->name}) : RoleState(roles::Deposed{}),
           .era = 1,
           .history = HistoryPolicy{},
-          .branches = branches};
+          .branches = branches,
+          .level = level};
 }
 
 void Settings::msgpack_unpack(const msgpack::object& packed) {
@@ -46,6 +47,7 @@ void ChangeSettings(Settings& settings, const std::function<void(Settings&)>& ch
   HARBOR_CHECK(settings.id == before.id && settings.code == before.code);
   HARBOR_CHECK(settings.logs == before.logs && settings.generation == before.generation);
   HARBOR_CHECK(settings.version >= before.version && !settings.role.Is<roles::Branch>());
+  HARBOR_CHECK(settings.level >= before.level);
   if (!before.TakesEntries() && settings.TakesEntries()) ++settings.demotions;
   if (Pack(settings) != Pack(before))
     settings.version = std::max(settings.version, before.version + 1);

@@ -7,6 +7,7 @@
 #include "cluster/members/peer.h"
 #include "cluster/members/reign.h"
 #include "cluster/members/role.h"
+#include "core/base/level.h"
 #include "core/erasure/stripe.h"
 
 namespace harbor {
@@ -36,6 +37,8 @@ struct Settings {
   std::string leader;   // The cluster that began `followed`, or empty if that is not known.
   std::optional<HistoryPolicy> history;  // As an operator set it. Ask KeptHistory.
   Branches branches;
+  // It never falls. A cluster from 0.3.0 or earlier cannot go back, so it gets that of 0.4.0.
+  FormatLevel level = FormatLevel::kCollections;
 
   // Exactly one of these holds. Ask them, and do not compare roles.
   bool TakesWrites() const { return role.Is<roles::Primary>() || role.Is<roles::Branch>(); }
@@ -66,7 +69,8 @@ struct Settings {
   static void WithFields(auto& self, auto& shown, auto& cut_ms, auto& state, auto use) {
     use(self.version, self.id, self.name, self.code, self.logs, self.generation, shown, self.era,
         self.peers, cut_ms, self.demotions, self.followed, self.clock_steps_ms, self.primaries,
-        self.kept, self.unseen, self.losses, state, self.leader, self.history, self.branches);
+        self.kept, self.unseen, self.losses, state, self.leader, self.history, self.branches,
+        self.level);
   }
 };
 

@@ -44,8 +44,8 @@ TEST(EtcdRecords, GoldenBytes) {
   settings.role = RoleState(roles::GoingBack{8}, {ClusterId{10}, 7, 12});
   settings.leader = "l";
   EXPECT_EQ(Hex(PackMeta(settings)),
-            "01dc00150304a170920a04cd01900503069196a2647291a3683a319191a16b07c3000809930a060b0090c0"
-            "900093089108930a070ca16cc0929000");
+            "01dc00160304a170920a04cd01900503069196a2647291a3683a319191a16b07c3000809930a060b0090c0"
+            "900093089108930a070ca16cc092900002");
   EXPECT_EQ(Hex(Pack(Branches{{{4, "b", Branch::Stage::kOpen, 5, 20}}, 6})),
             "92919504a16203051406");
   const Member member{"n",
@@ -61,13 +61,13 @@ TEST(EtcdRecords, GoldenBytes) {
                       Fullness::kExhausted,
                       Duty::kDraining};
   EXPECT_EQ(Hex(PackMeta(member)),
-            "01dc0018a16ea172a161a16ca163a16809c305c20302c201c2000000c2a090a0c200");
+            "01dc0019a16ea172a161a16ca163a16809c305c20302c201c2000000c2a090a0c20000");
   Member on_machine = member;
   on_machine.machine = "m";
-  EXPECT_TRUE(Hex(PackMeta(on_machine)).ends_with("c2a090a16dc200"));
-  // As an earlier release wrote it, without the last eleven fields.
+  EXPECT_TRUE(Hex(PackMeta(on_machine)).ends_with("c2a090a16dc20000"));
+  // As an earlier release wrote it, without the last twelve fields.
   Bytes earlier = PackMeta(member);
-  earlier.resize(earlier.size() - 11);
+  earlier.resize(earlier.size() - 12);
   earlier.replace(1, 3, "\x9d");
   EXPECT_EQ(Hex(earlier), "019da16ea172a161a16ca163a16809c305c20302c2");
   EXPECT_EQ(PackMeta(UnpackMeta<Member>(earlier)), PackMeta(member));

@@ -3,9 +3,10 @@
 // Records and messages are MessagePack arrays: a struct lists its fields with HARBOR_FIELDS.
 // Fields may be added at the end only; a reader leaves missing ones at their defaults. It skips
 // unknown ones in a message, but refuses a stored record that has any, lest it write it back
-// without.
+// without. So a field that is new since the last release is an Added.
 
 #include <msgpack.hpp>
+#include <optional>
 
 #include "core/base/error.h"
 #include "core/base/types.h"
@@ -49,10 +50,47 @@ MSGPACK_API_VERSION_NAMESPACE(MSGPACK_DEFAULT_API_NS) {
 
 namespace harbor {
 
+// A field that the release before does not know. Those at a struct's end that are not set take no
+// place, so the struct has that release's bytes. A stored one is set only once the level allows it.
+template <class T>
+struct Added : std::optional<T> {
+  using std::optional<T>::optional;
+
+  template <class Packer>
+  void msgpack_pack(Packer& packer) const {
+    packer.pack(static_cast<const std::optional<T>&>(*this));
+  }
+  void msgpack_unpack(const msgpack::object& packed) {
+    packed.convert(static_cast<std::optional<T>&>(*this));
+  }
+};
+
+template <class T>
+constexpr bool kIsAdded = false;
+template <class T>
+constexpr bool kIsAdded<Added<T>> = true;
+
 template <class Packer, class... Fields>
 void PackFields(Packer& packer, const Fields&... fields) {
   packer.pack_array(sizeof...(fields));
   (packer.pack(fields), ...);
+}
+
+template <class Packer, class... Fields>
+  requires(kIsAdded<Fields> || ...)
+void PackFields(Packer& packer, const Fields&... fields) {
+  uint32_t unset_at_end = 0;
+  const auto count = [&]<class Field>(const Field& field) {
+    if constexpr (kIsAdded<Field>) {
+      if (!field.has_value()) return void(++unset_at_end);
+    }
+    unset_at_end = 0;
+  };
+  (count(fields), ...);
+  const uint32_t packed = sizeof...(fields) - unset_at_end;
+  packer.pack_array(packed);
+  uint32_t next = 0;
+  ((next++ < packed ? void(packer.pack(fields)) : void()), ...);
 }
 
 // Counts the structs that this thread has unpacked without knowing all their fields.

@@ -22,6 +22,23 @@ TEST(Pack, AStoredRecordMayLackFields) {
   EXPECT_EQ(UnpackVersioned<Newer>(1, "it", PackVersioned(1, Older{1})).second, 7);
 }
 
+struct Extended {
+  int first = 0;
+  Added<int> second;
+  Added<std::string> third;
+  HARBOR_FIELDS(first, second, third);
+};
+
+TEST(Pack, AddedFieldsTakeNoPlaceUntilOneIsSet) {
+  EXPECT_EQ(Pack(Extended{1}), Pack(Older{1}));
+  EXPECT_EQ(Pack(Extended{1, 0}), Pack(Newer{1, 0}));
+  EXPECT_FALSE(UnpackWhole<Extended>("it", Pack(Older{1})).second.has_value());
+
+  const auto read = UnpackWhole<Extended>("it", Pack(Extended{.first = 1, .third = "x"}));
+  EXPECT_FALSE(read.second.has_value());
+  EXPECT_EQ(read.third.value_or(""), "x");
+}
+
 TEST(Pack, AStoredRecordWithAnUnknownFieldAtAnyDepthIsRefused) {
   using Nested = std::vector<std::optional<Older>>;
   try {

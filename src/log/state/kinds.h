@@ -6,7 +6,7 @@
 
 #include <array>
 
-#include "core/base/types.h"
+#include "core/base/level.h"
 
 namespace harbor {
 
@@ -97,14 +97,6 @@ enum class EffectKind : uint8_t {
   kPutPlaced = 38,
   kDeletePlaced = 39,
   kMoveSetMember = 40,
-};
-
-// The formats that a log may write. Each level has those below it.
-enum class FormatLevel : uint8_t {
-  kStringsAndHashes = 1,
-  kCollections = 2,
-  kNewest = kCollections,
-  kRetired = 255,  // Of a kind that is only read. No log is at this level.
 };
 
 enum class RowOp : uint8_t { kPut, kDelete, kDeletePrefix, kPatch };
