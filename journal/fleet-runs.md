@@ -1,5 +1,16 @@
 # Runs on separate machines
 
+## A tenth of the size, with shared streams
+
+These questions were written before the machines were borrowed. One machine of 32 cores cannot answer them, since its nodes share one clock, one disk and one page cache, and loopback costs little.
+
+1. Shared streams made a mixed request 1.8 times cheaper there, but add a hop. Do they keep that gain, and the lag, where packets are dear? 05096af runs on the same machines.
+2. Ten logs a node lagged 508 ms there, and 270 in memory. How much of that remains when each machine has its own disk?
+3. Does a real loss of power lose nothing: of one machine, of the whole primary, and of both sites at once, while the clocks differ?
+
+The smallest cluster that answers them has 10 machines of 4 cores for the primary's 40 nodes, 20 of 2 cores for DR, and 2 of 4 for clients.
+DR needs 14 machines for a stripe, and spares while one is lost and two are slow. Those 80 cores of servers are close to a tenth of the aim of 700. Earlier runs at a tenth had 120.
+
 ## A tenth of the size: 0a7ac44 beside a12d0b9
 
 One run each of `testkit/fleet`, on the same 22 virtual machines. [Scale](results-at-scale.md) has the set-up and the table. The median host had no CPU stolen, and the worst 4%.

@@ -4,11 +4,12 @@ import argparse
 import signal
 import sys
 import time
-from dataclasses import fields
+from dataclasses import fields, replace
 from pathlib import Path
 
 from .client import Client
 from .host import Host
+from .meeting import common_start
 from .plan import RUNS, Plan
 from .server import Server
 
@@ -20,6 +21,8 @@ PHASES = {
     "check": "read every covered write back from DR",
     "stop": "kill this host's processes",
 }
+# What one run may set otherwise than the plan does.
+RUN_SETTINGS = ("rate", "seconds", "calm", "tail")
 
 
 def declare_plan(parser: argparse.ArgumentParser) -> None:
@@ -33,9 +36,10 @@ def declare_plan(parser: argparse.ArgumentParser) -> None:
     add("--client", type=program, help="this release's program, if the servers' is older")
     for group in ("primary", "dr", "clients"):
         add(f"--{group}", nargs="+", required=True, metavar="HOST")
-    add("--primary-nodes", type=int, default=400, help="and logs")
+    add("--primary-nodes", type=int, default=400, help="in all")
     add("--dr-nodes", type=int, default=200, help="in all")
-    add("--rate", type=int, help="requests a second; by default 5,000 for each log")
+    add("--logs", type=int, help="by default one for each of the primary's nodes")
+    add("--rate", type=int, help="requests a second; by default 5,000 for each of those nodes")
     add("--txn-percent", type=int, default=10, help="those that are payment transactions")
     add("--burst-ms", type=float, default=5, help="as for harbor bench")
     add("--accounts", type=int, default=1_000_000, help="opened in each log")
@@ -66,17 +70,20 @@ def parse() -> argparse.Namespace:
         add("--out", type=Path, required=True, help="for records and logs")
         add("--number", type=int, default=0, choices=range(RUNS), help="of this run on one fill")
         if phase in ("run", "promote"):
-            add("--at", type=float, required=True, help="the common start, in seconds since 1970")
+            add("--wait", type=float, default=120, help="seconds to wait for the other hosts")
         if phase == "run":
             add("--disaster", action="store_true", help="end by killing the primary under load")
+            for setting in RUN_SETTINGS:
+                add(f"--{setting}", type=int, help="in place of the plan's, for this run")
     return parser.parse_args()
 
 
 def make_plan(options: argparse.Namespace) -> None:
     options.folder = options.folder.absolute()
     options.client = options.client or options.harbor
-    options.logs = options.primary_nodes
-    options.rate = options.rate or 5000 * options.logs
+    options.logs = options.logs or options.primary_nodes
+    options.rate = options.rate or 5000 * options.primary_nodes
+    options.meeting_port = options.base_port + 999
     plan = Plan(**{field.name: getattr(options, field.name) for field in fields(Plan)})
     if len(set(plan.hosts)) < len(plan.hosts):
         raise RuntimeError("a host is named twice")
@@ -100,11 +107,15 @@ def play(options: argparse.Namespace) -> None:
     name = dict(enumerate(plan.hosts)).get(int(options.me)) if options.me.isdigit() else options.me
     if name not in plan.hosts:
         raise RuntimeError(f"the plan has no host {options.me}")
-    timing = {key: value for key, value in vars(options).items() if key in ("at", "disaster")}
-    if timing and not -plan.seconds < options.at - time.time() < 3600:
-        raise RuntimeError("--at is long past, or more than an hour away")
+    plan = replace(plan, **{key: value for key, value in vars(options).items()
+                            if key in RUN_SETTINGS and value is not None})
     host = Host(plan, name, options.data, options.out)
+    timing = {key: value for key, value in vars(options).items() if key == "disaster"}
     try:
+        if "wait" in options:
+            timing["at"] = common_start(host, f"{options.verb}{options.number}", options.wait)
+            if time.time() > timing["at"] + plan.seconds:
+                raise RuntimeError("that run is over; give another --number")
         getattr((Server if host.site else Client)(host, options.number), options.verb)(**timing)
     except RuntimeError as error:
         host.note("failures", phase=options.verb, number=options.number, error=str(error)[-300:])

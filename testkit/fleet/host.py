@@ -42,6 +42,10 @@ class Host:
         with (self.out / f"{file}.jsonl").open("a") as lines:
             print(json.dumps({"host": self.name, "time": time.time(), **fields}), file=lines)
 
+    def notes(self, file: str) -> list[Json]:
+        path = self.out / f"{file}.jsonl"
+        return list(map(json.loads, path.read_text().splitlines())) if path.exists() else []
+
     def verb(self, site: str, *arguments: object) -> str:
         return Cluster(self.harbor, self.plan.file(site)).run(*arguments)
 

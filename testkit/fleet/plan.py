@@ -36,6 +36,8 @@ class Plan:
     primary: list[str]
     dr: list[str]
     clients: list[str]
+    listen: str
+    meeting_port: int
     logs: int
     rate: int
     txn_percent: int

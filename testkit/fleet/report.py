@@ -40,6 +40,8 @@ class Outputs:
         if not self.records(self.load):
             raise RuntimeError(f"{folder} has no record of {self.load}")
         self.plan = self.notes(f"{self.load}-plan")[0]
+        # Each by its own host's clock.
+        self.starts = {note["host"]: note["at"] for note in self.notes(f"{self.load}-start")}
         self.run = self.merge(self.load, "--series", "--to", self.plan["seconds"])
         self.ticks_per_second = 1000 / self.run["series"]["tick_ms"]
 
@@ -55,7 +57,7 @@ class Outputs:
                        for line in file.read_text().splitlines()), key=itemgetter("time"))
 
     def second_of(self, note: Json) -> float:
-        return float(note["time"] - self.run["start_unix_seconds"])
+        return float(note["time"] - self.starts[note["host"]])
 
     def lags(self, first: float, end: float) -> list[float]:
         return list(self.run["series"]["worst_lag_ms"][round(first * self.ticks_per_second):

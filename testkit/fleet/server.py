@@ -1,6 +1,7 @@
 """The part that a host of either site plays in each phase."""
 
 import math
+import re
 import signal
 import time
 from contextlib import ExitStack
@@ -32,17 +33,16 @@ class Server:
         self.host.kill(self.host.nodes + self.host.etcd)
 
     def run(self, at: float, disaster: bool) -> None:
-        """After a loss of power, run it again with the same start: it goes on from there."""
+        """After a loss of power, run it again: it goes on with the schedule."""
         host, plan = self.host, self.host.plan
         self.start()
         with ExitStack() as during:
             during.enter_context(watching(host, f"run{self.number}", at))
-            # A late start is checked too, since the clients then offer nothing.
-            before = metrics(host) if time.time() < at + plan.calm / 2 else None
+            before = metrics(host) if time.time() < at else None
             sleep_until(at)
             self.slow_down(during)
             if before is not None:
-                self.require_flow(max(at, time.time()), total(before, "harbor_entries_total"))
+                self.require_flow(at, total(before, "harbor_entries_total"))
             for fault in plan.faults():
                 if fault.host == host.name and time.time() < at + fault.second:
                     self.suffer(fault, at)
@@ -73,7 +73,9 @@ class Server:
         plan = self.host.plan
         sleep_until(at + min(FLOW_SECONDS, plan.calm - LOOK_AHEAD_SECONDS))
         after = metrics(self.host)
-        due = total(after, "harbor_log_open") * plan.rate / plan.logs * (time.time() - at)
+        served = re.findall(r'^harbor_log_open\{.*log="(\d+)".* 1$', "".join(after.values()), re.M)
+        # Streams have higher numbers than any log.
+        due = sum(int(log) < plan.logs for log in served) * plan.rate / plan.logs * (time.time() - at)
         if (taken := total(after, "harbor_entries_total") - before) < due / 20:
             raise RuntimeError(f"the load is not flowing: {taken:.0f} writes here, of {due:.0f}")
 

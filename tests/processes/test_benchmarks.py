@@ -4,12 +4,12 @@ import json
 import re
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 import pytest
 
 from harness import HARBOR
+from testkit.launcher.shell import wait_for
 
 ROOT = Path(__file__).resolve().parents[2]
 PROGRAMS = ["--harbor", Path(HARBOR).resolve(), "--client", Path(HARBOR).resolve()]
@@ -84,14 +84,22 @@ def fleet(tmp_path, ports):
 
 def test_hosts_play_one_schedule_and_the_report_merges_it(fleet, tmp_path):
     list(map(finish, fleet("fill")))
-    list(map(finish, fleet("run", "--at", time.time() + 8)))
+    list(map(finish, fleet("run")))
     list(map(finish, fleet("check")))
     table = finish(python("-m", "testkit.fleet.report", tmp_path / "out", *PROGRAMS[2:]))
     assert "| Scheduled faults that took place | 2 of 2 |" in table
     assert "| Records that passed | 2 of 2 |" in table
 
 
-def test_servers_stop_early_if_no_load_flows(fleet):
-    hosts = fleet("run", "--at", time.time() + 8, client=False)
+def test_servers_stop_early_if_a_host_is_missing_or_no_load_flows(fleet, tmp_path):
+    hosts = fleet("run", "--wait", 5, client=False)
+    outputs = [host.communicate(timeout=600)[0] for host in hosts]
+    assert all(host.returncode == 1 for host in hosts)
+    assert "never ready:" in outputs[0] and outputs[0].split()[-1] == "load"
+
+    *hosts, client = fleet("run")
+    wait_for((tmp_path / "out" / str(len(hosts)) / "run0-start.jsonl").exists, "the start")
+    client.terminate()
+    client.communicate(timeout=60)
     outputs = [host.communicate(timeout=600)[0] for host in hosts]
     assert any("the load is not flowing" in output for output in outputs)
