@@ -41,7 +41,7 @@ def gather(host: Host, load: str, deadline: float) -> float:
         met = time.time()
         for guest in ready:
             guest.sendall(f"{met}\n".encode())
-        return met
+    return met
 
 
 def join(host: Host, load: str, deadline: float) -> float:

@@ -73,7 +73,7 @@ class Server:
         plan = self.host.plan
         sleep_until(at + min(FLOW_SECONDS, plan.calm - LOOK_AHEAD_SECONDS))
         after = metrics(self.host)
-        served = re.findall(r'^harbor_log_open\{.*log="(\d+)".* 1$', "".join(after.values()), re.M)
+        served = re.findall(r'harbor_log_open\{.*log="(\d+)".* 1\n', "".join(after.values()))
         # Streams have higher numbers than any log.
         due = sum(int(log) < plan.logs for log in served) * plan.rate / plan.logs * (time.time() - at)
         if (taken := total(after, "harbor_entries_total") - before) < due / 20:
