@@ -1,1 +1,1 @@
-harbor_layer(node USES mirror TEST_USES world)
+harbor_layer(node USES mirror collections TEST_USES world)

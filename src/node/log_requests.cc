@@ -11,6 +11,7 @@
 #include "mirror/peer_addresses.h"
 #include "mirror/peer_landing.h"
 #include "mirror/recollection.h"
+#include "node/key_requests.h"
 #include "node/past_requests.h"
 #include "node/peer_reach.h"
 #include "node/promotion_requests.h"
@@ -346,6 +347,8 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   HandleInLog(server, host, AnswerCutLog);
   HandleInLog(server, host, AnswerPastRows);
   HandleInLog(server, host, AnswerPastEffects);
+  HandleInLog(server, host, AnswerWriteKeyParts);
+  HandleInLog(server, host, AnswerReadKeyDigests);
   server.Handle<ReachPeer>(
       [&cluster](ReachPeer request) { return OnReachPeer(cluster, std::move(request)); });
   ServePromotionRequests(server, cluster, host);

@@ -1,1 +1,1 @@
-harbor_layer(collections USES state)
+harbor_layer(collections USES state xxhash)
