@@ -30,7 +30,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from compare import BUILD
-from harness import Json, LocalPair, Program
+from harness import Json, LocalPair, Program, scrape
 
 SLOTS = 16384
 WRITERS = 32
@@ -45,6 +45,7 @@ def parse_arguments() -> argparse.Namespace:
     add("sizes", nargs="+", metavar="PRIMARY+DR", type=parse_size, help="nodes in each cluster")
     add("--logs", type=int, help="by default one for each primary node")
     add("--limit", type=float, default=120, help="seconds for one start (%(default)s)")
+    add("--calls", action="store_true", help="also print the commonest calls, and their dials")
     add("--etcd-cores", type=int, help="confines all six members of etcd to so many cores")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting for Harbor")
     add("--harbor", type=Path, default=BUILD / "harbor", help="the binary (%(default)s)")
@@ -131,6 +132,21 @@ def usage(pair: LocalPair) -> Counter[str]:
     return total
 
 
+def commonest_calls(pair: LocalPair) -> Json:
+    """The methods with the most calls, and those that began the most connections."""
+    nodes = pair.processes(kind="node")
+    with ThreadPoolExecutor(WRITERS) as pool:
+        pages = list(pool.map(lambda node: scrape(f"http://{node['http']}"), nodes))
+    found = {}
+    for kind in ("calls", "dials"):
+        counts: Counter[str] = Counter()
+        for node, page in zip(nodes, pages):
+            for method, count in re.findall(rf'harbor_{kind}_total.*method="(.+?)".* (\S+)', page):
+                counts[f"{node['cluster'][0]}:{method}"] += round(float(count))
+        found[kind] = " ".join(f"{method}={count}" for method, count in counts.most_common(12))
+    return found
+
+
 def logged(pair: LocalPair) -> Counter[str]:
     text = "".join(path.read_text(errors="replace") for path in (pair.dir / "logs").glob("*.log"))
     return Counter({name: len(re.findall(line, text)) for name, line in LOG_LINES.items()})
@@ -150,7 +166,7 @@ def time_start(pair: LocalPair, size: tuple[int, int], arguments: argparse.Names
     return {"seconds": round(time.monotonic() - began, 1),
             "of that in `up`": round(returned - began, 1),
             "connections": accepted_connections() - connections, **usage(pair),
-            **(logged(pair) - lines)}
+            **(logged(pair) - lines), **(commonest_calls(pair) if arguments.calls else {})}
 
 
 def measure(size: tuple[int, int], arguments: argparse.Namespace) -> Iterator[tuple[str, Json]]:

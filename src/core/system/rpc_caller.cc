@@ -2,6 +2,7 @@
 
 #include <unordered_map>
 
+#include "core/runtime/call_counts.h"
 #include "core/system/rpc_connection.h"
 
 namespace harbor {
@@ -184,8 +185,11 @@ void RpcCaller::Send(const Address& to, WireMessage request, Duration timeout,
   Traffic traffic = kBulk;
   if (request.priority == Priority::kCommit) traffic = kCommits;
   if (request.priority == Priority::kRead) traffic = kReads;
+  CallCount& count = CallCounts()[request.method];
+  ++count.calls;
   auto found = by_traffic_[traffic].find(to);
   if (found == by_traffic_[traffic].end()) {
+    ++count.dials;
     try {
       auto connection = std::make_unique<Connection>(*this, traffic, to, ParseHostPort(to));
       found = by_traffic_[traffic].emplace(to, std::move(connection)).first;

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "cluster/members/health.h"
+#include "core/runtime/call_counts.h"
 #include "core/runtime/stages.h"
 #include "front/status/report.h"
 
@@ -228,6 +229,14 @@ void AddStages(const Series& node) {
   }
 }
 
+void AddCalls(const Series& node) {
+  for (const auto& [method, count] : CallCounts()) {
+    const Series of_method = node.With("method", method);
+    of_method.Counter("harbor_calls_total", count.calls, "Calls to other nodes and to peers.");
+    of_method.Counter("harbor_dials_total", count.dials, "Calls that began a new connection.");
+  }
+}
+
 void AddProcess(const Series& node, const ProcessUsage& process) {
   node.Counter("process_cpu_seconds_total", process.cpu_seconds, "User and system CPU time.");
   node.Gauge("process_resident_memory_bytes", process.resident_bytes, "Resident memory.");
@@ -251,6 +260,7 @@ std::string MetricsText(const NodeFigures& figures) {
   AddHistory(node, status);
   AddClients(node, figures.clients);
   AddStages(node);
+  AddCalls(node);
   AddProcess(node, figures.process);
   return prometheus::TextSerializer().Serialize(families);
 }
