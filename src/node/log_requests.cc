@@ -11,6 +11,8 @@
 #include "mirror/peer_addresses.h"
 #include "mirror/peer_landing.h"
 #include "mirror/recollection.h"
+#include "node/guarded_writes.h"
+#include "node/key_changes.h"
 #include "node/key_requests.h"
 #include "node/past_requests.h"
 #include "node/peer_reach.h"
@@ -349,6 +351,12 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   HandleInLog(server, host, AnswerPastEffects);
   HandleInLog(server, host, AnswerWriteKeyParts);
   HandleInLog(server, host, AnswerReadKeyDigests);
+  HandleInLog(server, host, ListChangesOf);
+  HandleInLog(server, host, AnswerKeyParts);
+  HandleInLog(server, host, AnswerKeyNames);
+  HandleInLog(server, host, AnswerKeyStates);
+  HandleInLog(server, host, AnswerRestoreParts);
+  HandleInLog(server, host, AnswerReplayWrites);
   server.Handle<ReachPeer>(
       [&cluster](ReachPeer request) { return OnReachPeer(cluster, std::move(request)); });
   ServePromotionRequests(server, cluster, host);

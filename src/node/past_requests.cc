@@ -1,6 +1,7 @@
 #include "node/past_requests.h"
 
 #include "log/directory/fixed_files.h"
+#include "log/format/held_keys.h"
 #include "log/format/past_states.h"
 #include "log/owner/past_cut.h"
 #include "log/owner/past_entries.h"
@@ -13,13 +14,8 @@ constexpr size_t kPageBytes = 4 * kMiB;
 constexpr size_t kScannedBytes = 32 * kMiB;
 
 void RequireHeld(const DirectoryState& state, BytesView key, Position position) {
-  bool is_held = state.origin.filter.Keeps(key);
-  for (const Widening* widening = state.widening ? &*state.widening : nullptr;
-       widening != nullptr && position < widening->at;
-       widening = widening->earlier.empty() ? nullptr : widening->earlier.data()) {
-    is_held = is_held && widening->before.Keeps(key);
-  }
-  if (!is_held) Fail(Fault::kRefused, "this copy's filter leaves that key out");
+  const std::optional<Filter> held = KeysHeldAt(position, state.origin, state.widening);
+  if (!held || !held->Keeps(key)) Fail(Fault::kRefused, "this copy's filter leaves that key out");
 }
 
 // The rows that a key of any type may have are those that deleting it would delete. Each is a row

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "cluster/members/landing_streams.h"
+#include "cluster/members/placement.h"
 #include "core/runtime/backoff.h"
 #include "log/owner/branch_messages.h"
 
@@ -132,6 +133,11 @@ Task<> EndUnlessServed(Site& site, const Branch& branch, Stage latest) {
 }
 
 }  // namespace
+
+void RequireRoomForBranch(const Site& site) {
+  if (!IsDownTo(site.view(), Headroom::kLow)) return;
+  Fail(Fault::kNoSpace, "{} has too little free space for a branch", site.name());
+}
 
 Task<Branch> MakeBranch(Site& site, BranchOrder order) {
   co_await site.Refresh();

@@ -14,6 +14,8 @@ struct BranchOrder {
   std::function<void(uint64_t entries_left)> progress;
 };
 
+// Throws kNoSpace if the site, as last refreshed, has too little.
+void RequireRoomForBranch(const Site& site);
 // Makes a branch whose logs stand at the moment. They take no writes and no key expires, so
 // requests such as ListRows to `branch.LogFor(log)` read exactly that moment. Replaces a branch of
 // the same name unless that is open. Throws kNotFound if a log no longer has its point. After any

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "log/format/held_keys.h"
 #include "node/comparison.h"
 
 namespace harbor {
@@ -49,18 +50,6 @@ void CheckHoldsWhatIsShipped(const Side& source, const Side& sink) {
        sink.site.name(), source.site.name());
 }
 
-Filter KeptByBoth(const Filter& ours, const Filter& theirs) {
-  if (ours.Covers(theirs)) return theirs;
-  Filter both;
-  for (const Filter* filter : {&ours, &theirs}) {
-    std::ranges::copy_if(
-        filter->prefixes, std::back_inserter(both.prefixes),
-        [&](const Bytes& prefix) { return ours.Keeps(prefix) && theirs.Keeps(prefix); });
-  }
-  if (both.prefixes.empty()) Fail(Fault::kRefused, "the two clusters keep no keys in common");
-  return both;
-}
-
 Task<LogComparison> CompareOnce(Site& site, Site& peer, LogId log) {
   // The peer pins a state no older than ours, and ours is then rolled forward to meet it.
   Side ours{site, co_await site.CallOwner(PinState{log})};
@@ -71,7 +60,9 @@ Task<LogComparison> CompareOnce(Site& site, Site& peer, LogId log) {
   }
   CheckHoldsWhatIsShipped(ours, theirs);
   CheckHoldsWhatIsShipped(theirs, ours);
-  const Filter filter = KeptByBoth(ours.pinned.filter, theirs.pinned.filter);
+  const std::optional<Filter> common = KeptByBoth(ours.pinned.filter, theirs.pinned.filter);
+  if (!common) Fail(Fault::kRefused, "the two clusters keep no keys in common");
+  const Filter& filter = *common;
   LogComparison comparison{.position = ours.pinned.position, .filter = filter};
   Bytes from;
   Gather<std::vector<RangeHash>> ours_next;

@@ -8,7 +8,6 @@
 #include "cli/verbs/admin.h"
 #include "cli/verbs/past_time.h"
 #include "cli/verbs/verb.h"
-#include "cluster/members/placement.h"
 #include "front/config/units.h"
 #include "front/status/words.h"
 
@@ -62,9 +61,7 @@ class Create : public Verb {
   Task<Branch> MakeAndOpen(Admin& admin, PastTime time) const {
     Site& site = admin.site();
     co_await site.Refresh();
-    if (IsDownTo(site.view(), Headroom::kLow)) {
-      Fail(Fault::kNoSpace, "{} has too little free space for a branch", site.name());
-    }
+    RequireRoomForBranch(site);
     const uint16_t offset =
         ChoosePortOffset(site.view(), name_, EtcdPorts(admin.config()), port_offset_);
     const PastMoment moment = co_await FindPastMoment(site, time);
