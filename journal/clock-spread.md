@@ -60,6 +60,22 @@ Now the ruler stays on its node until that is down, slow or out of reach, and th
 
 A change of ruler costs each log a term, and a cut that falls in one drops a few seconds more. Neither was measured on real processes.
 
+## Where a new ruler begins
+
+A ruler began at its node's estimate, which is the middle of one call. A slow call [moved the whole site's time](bugs/restarted-ruler-expires-keys-early.md) by half of its length.
+
+| Option | What came of it |
+| --- | --- |
+| Ask up to three times, and take the best answer | With every node stuttering, deadlines still moved by up to 111 ms early and 132 late. |
+| Begin at the estimate less its error | Never early, but up to 188 ms late, and entries' dates went back. Reverted. |
+| **Keep bounds that outlast rulers and restarts** | Chosen. No simulated case moves the time ahead, or back by 5 ms. |
+
+The nodes knew the time well, and threw that away: at a restart, since the `clock` file was good only to 100 ms, and at each change of ruler, since an error holds against one ruler only.
+Now each node also intersects the intervals that all its answers prove, widened by 0.01% of the time between them. It rewrites the file about every 10 s, with no sync. The estimate and its error still order entries, so the model is unchanged.
+
+**Invariant.** A lower bound rises only to what an answer proves, and every ruler begins at its node's. A node whose machine has just booted has wide bounds, so for up to 15 s it leaves the lead to a fellow with far closer ones.
+If there is none, the time falls behind by its quickest answer's way back. A node that never hears of that ruler, and leads later, would undo that step.
+
 ## What is left
 
 Entries of earlier releases name no ruler, and are compared as those releases did. Monotonic clocks must keep within 0.01% of each other, which a suspended machine's does not.

@@ -11,7 +11,6 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A branch that is written until OOM can stall the mirror on tiny disks (open)](full-branch-stalls-the-mirror.md)
 - [Catching up can fill a standby with dead rows, and it stays full (open)](catching-up-fills-a-standby.md)
 - [Commits through streams add two waits (open)](streams-add-two-waits.md)
-- [A restarted ruler put the site's time ahead, and keys expired early (partly open)](restarted-ruler-expires-keys-early.md)
 - [Disks with no room for the smallest merge stayed full (partly open)](disks-too-full-for-any-merge.md)
 - [A full standby took no deletes, and trims what a consistent promotion needs (partly open)](full-standby-cannot-free-itself.md)
 - [Large values take a node past a small `storage.memory` (open)](large-values-pass-a-small-memory.md)
@@ -459,6 +458,8 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [Writers stopped when compaction ran out of free levels](writers-stop-for-a-free-level.md)
 - [Asking every address of a peer asked the same dead ones](asking-every-address-asks-two.md)
 - [A consistent cut compared times from two clocks](cut-compares-two-clocks.md)
+- [A new ruler put the site's time ahead, and keys expired early](restarted-ruler-expires-keys-early.md)
+- [A standby's idea of a log's time ran ahead of its source's](standby-gains-on-its-source.md)
 - [A new primary that lost etcd was sent in a circle](founding-primary-without-etcd-is-sent-in-a-circle.md)
 - [A new primary awaited a peer that was removed](founding-primary-awaits-a-removed-peer.md)
 - [A following user's WATCH could get READONLY](following-user-gets-readonly.md)

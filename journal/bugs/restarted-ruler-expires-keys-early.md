@@ -1,14 +1,16 @@
-# A restarted ruler put the site's time ahead, and keys expired early (partly open)
+# A new ruler put the site's time ahead, and keys expired early
 
 **Found by** a model that recorded clients through faults, before any release had rulers.
 
 **Showed** The node that kept the site's time restarted while its fellows stalled for 0.6 s. Each such restart put the time about 265 ms ahead, so a lock of 30 s was taken 1.6 s early.
+Once, after an overloaded standby had restarted and been promoted, the dates of deadlines came 141 to 150 ms earlier.
 
-**Cause** The node took its time from one slow answer, which is off by up to half of the call. It then made its clock the ruler at once, just because its error was large, and a ruler has no error.
+**Cause** A node took its time from one slow answer, which is off by up to half of the call. If it then made its clock the ruler, that error became the site's.
+In simulation, with calls 300 ms slow in one direction, the deaths of two rulers moved the time by 150 ms, and a restart of the site by 437 ms. The date was measured against the same estimate, and moved by 740 ms.
+Either that or [the standby's lead](standby-gains-on-its-source.md) would explain the promotion. Which it was is not known.
 
-**Fix** Before it does so, it asks its fellows again, up to three times or for 5 s, and takes the most exact answer. If all of those are slow too, the error of the best one still becomes the site's: with every node stuttering, deadlines came 9 to 52 ms early in five runs of eight.
+**Fix** [A ruler begins at a proven lower bound](../clock-spread.md#where-a-new-ruler-begins), which slow answers and restarts leave alone. The date is measured against that too.
 
-**Test** `SteadyClock.IsNotPutAheadByARulerThatRestartsWhileItsFellowsStall` and `OpenBug.ARulerThatRestartsWhileEveryAnswerIsSlowPutsTheTimeAhead`.
+**Test** `SlowClockCalls.DoNotMove*`, which failed before.
 
-**Tried and reverted** Beginning a new ruler at the earliest that the time can be. No key was then early in eight runs, but two were late by 123 and 188 ms.
-And once, when a twin took a log over, its entries' dates went back by 54 ms, which `harbor chaos` refuses. That this change caused it is inferred from the size of the step, and was not traced.
+**Wrong guesses** That asking again would find a quick answer. And that it was enough to begin at the estimate less its error: that set the time back by up to 188 ms.

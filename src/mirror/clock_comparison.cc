@@ -24,24 +24,29 @@ bool Plausible(const std::vector<Lead>& leads) {
          std::ranges::all_of(leads, [](const Lead& lead) { return Plausible(lead.ms); });
 }
 
-// For whole milliseconds, and the nodes' own errors. A lead must never gain by being passed on.
+// For whole milliseconds. A lead must never gain by being passed on.
 constexpr int64_t kMarginMs = 2;
 
 }  // namespace
 
 void ClockComparison::HearSink(const SinkTime& sink, Duration round_trip) {
   ClusterClock& clock = open_log_.context.cluster.clock();
-  if (!clock.agreed() || !Plausible(sink.site) || !Plausible(sink.leads)) return;
+  if (!clock.agreed() || !Plausible(sink.site) || !Plausible(sink.leads) ||
+      !Plausible(sink.error_ms) || sink.error_ms < 0) {
+    return;
+  }
+  const int64_t margin_ms = kMarginMs + clock.Error() / 1ms + sink.error_ms;
   const int64_t on_arrival_ms = clock.Steady() - sink.site.steady_ms;
-  const int64_t least_ms = on_arrival_ms - round_trip / 1ms - kMarginMs;
-  const int64_t most_ms = on_arrival_ms + kMarginMs;
+  const int64_t least_ms = on_arrival_ms - round_trip / 1ms - margin_ms;
+  const int64_t most_ms = on_arrival_ms + margin_ms;
   if (!ahead_ || !ahead_->own_base.IsSameAs(clock.base()) ||
       !ahead_->sink_base.IsSameAs(sink.site.base)) {
     ahead_ = {clock.base(), sink.site.base, least_ms, most_ms};
   }
   // Each round trip bounds the difference, so a slow one leaves good bounds as they are.
-  ahead_->least_ms = std::clamp(ahead_->least_ms, least_ms, most_ms);
-  ahead_->most_ms = std::clamp(ahead_->most_ms, least_ms, most_ms);
+  const int64_t drift_ms = drift_.TakeMs(Now());
+  ahead_->least_ms = std::clamp(ahead_->least_ms - drift_ms, least_ms, most_ms);
+  ahead_->most_ms = std::clamp(ahead_->most_ms + drift_ms, least_ms, most_ms);
   // A gap is measured only once, so it waits for a quick trip.
   if (!ClocksAgree(ahead_->least_ms, ahead_->most_ms)) return;
 
@@ -70,7 +75,7 @@ std::optional<SourceTime> ClockComparison::ForSink() const {
 std::optional<SinkTime> TimeForReceipt(OpenLog& open_log) {
   const ClusterClock& clock = open_log.context.cluster.clock();
   if (!clock.agreed()) return std::nullopt;
-  return SinkTime{clock.Read(), open_log.executor.clock().KnownLeads()};
+  return SinkTime{clock.Read(), open_log.executor.clock().KnownLeads(), clock.Error() / 1ms};
 }
 
 void HearSource(OpenLog& open_log, const SourceTime& source) {

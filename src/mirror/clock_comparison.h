@@ -13,7 +13,8 @@ class OpenLog;
 struct SinkTime {
   SiteTime site;
   std::vector<Lead> leads;
-  HARBOR_FIELDS(site, leads);
+  int64_t error_ms = 0;  // Of the steady time on the sink's node.
+  HARBOR_FIELDS(site, leads, error_ms);
 };
 
 // Each time is less the sink's steady time.
@@ -44,6 +45,7 @@ class ClockComparison {
 
   OpenLog& open_log_;
   std::optional<Ahead> ahead_;
+  DriftMeter drift_;
 };
 
 // The sink's half.

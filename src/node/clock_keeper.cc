@@ -19,6 +19,7 @@ constexpr Duration kRound = 1s;
 constexpr Duration kRetry = 50ms;
 // A slower answer says too little about the time.
 constexpr Duration kAnswerLimit = 800ms;
+constexpr Duration kRounding = 2us;
 constexpr size_t kVotes = 5;
 constexpr size_t kAskedAtStart = 8;
 // In a larger cluster they stand for all, since ids are checksums.
@@ -37,6 +38,8 @@ constexpr Duration kSmallError = 2ms;
 constexpr int kTriesPerRound = 3;
 // A new ruler costs each log a term, so a node that has lost its parents waits so long for them.
 constexpr Duration kHandover = 5s;
+// How long it leaves the lead to a fellow, which may be too far down the tree to take it.
+constexpr Duration kDeference = 3 * kHandover;
 
 // The latest steady clock that the site began. Nodes that start together would otherwise each begin
 // one. That would be safe, but every change of clock leaves a gap in the logs.
@@ -49,7 +52,8 @@ struct Founding {
 
 constexpr const char* kFile = "clock";
 constexpr uint8_t kAnchorVersion = 1;
-constexpr int64_t kAnchorSlackMs = 100;
+// How far off a file with no bounds may be. A recalled fix claims this error, so that it gives way.
+constexpr Duration kAnchorSlack = 101ms;
 
 struct Anchor {
   std::string boot;
@@ -58,7 +62,15 @@ struct Anchor {
   uint32_t checksum = 0;
   WallMs booted_ms = 0;  // Only 0.3.0 wrote it.
   TimeBase base;
+  // The node's TimeBounds. Releases before 0.4.0 wrote none.
+  int64_t least_us = 0;
+  int64_t most_us = 0;
+  int64_t at_us = 0;
 
+  TimeBounds Bounds() const {
+    if (at_us != 0) return {1us * least_us, 1us * most_us, Instant(1us * at_us)};
+    return {1ms * over_monotonic_ms - kAnchorSlack, 1ms * over_monotonic_ms + kAnchorSlack, Now()};
+  }
   // A file of an earlier release, which ends sooner, has the same sum as one with 0 there.
   uint32_t Checksum() const {
     uint32_t sum = Crc32c(Pack(std::tuple(boot, cluster, over_monotonic_ms, uint32_t{0})));
@@ -67,9 +79,11 @@ struct Anchor {
       sum ^= Crc32c(Pack(std::tuple(base.taken_ms, base.generation, base.revision)));
     }
     if (base.id != 0) sum ^= Crc32c(Pack(base.id));
+    if (at_us != 0) sum ^= Crc32c(Pack(std::tuple(least_us, most_us, at_us)));
     return sum;
   }
-  HARBOR_FIELDS(boot, cluster, over_monotonic_ms, checksum, booted_ms, base);
+  HARBOR_FIELDS(boot, cluster, over_monotonic_ms, checksum, booted_ms, base, least_us, most_us,
+                at_us);
 };
 
 size_t CountMachines(const View& view, bool (*counts)(const Member&)) {
@@ -103,7 +117,12 @@ ClockKeeper::ClockKeeper(Cluster& cluster, RpcServer& server, std::shared_ptr<Di
 }
 
 void ClockKeeper::Take(const Sample& sample, Basis basis) {
-  if (!clock_.base().IsSameAs(sample.base)) remembered_ms_.reset();
+  if (basis == Basis::kMachine || !clock_.base().IsSameAs(sample.base)) {
+    remembered_.reset();
+    bounds_ = sample.bounds;
+  } else {
+    bounds_.Hear(sample.bounds);
+  }
   basis_ = basis;
   holder_ = sample.holder;
   clock_.Set(sample.base, sample.fix, basis == Basis::kAgreement);
@@ -239,32 +258,48 @@ Task<> ClockKeeper::Recall() {
       anchor.cluster != cluster_.settings().id) {
     co_return;
   }
-  const SteadyFix fix{1ms * anchor.over_monotonic_ms, 1ms * (kAnchorSlackMs + 1), Now()};
-  Take({.base = anchor.base, .fix = fix}, Basis::kEarlierRun);
-  remembered_ms_ = anchor.over_monotonic_ms;
+  const TimeBounds bounds = anchor.Bounds();
+  Take({.base = anchor.base, .fix = {bounds.least, kAnchorSlack, Now()}, .bounds = bounds},
+       Basis::kEarlierRun);
+  remembered_ = bounds;
 }
 
 // The file is of no use after a loss of power, so it is not synced.
 Task<> ClockKeeper::Remember() {
-  Anchor anchor{boot_, cluster_.settings().id, clock_.fix().over_monotonic / 1ms};
-  if (remembered_ms_ && std::abs(*remembered_ms_ - anchor.over_monotonic_ms) < kAnchorSlackMs) {
+  if (remembered_ && std::chrono::abs(remembered_->least - bounds_.least) < kSmallError / 2 &&
+      remembered_->Doubt(Now()) < bounds_.Doubt(Now()) + kSmallError) {
     co_return;
   }
-  remembered_ms_ = anchor.over_monotonic_ms;
-  anchor.base = clock_.base();
+  remembered_ = bounds_;
+  Anchor anchor{.boot = boot_,
+                .cluster = cluster_.settings().id,
+                .over_monotonic_ms = bounds_.least / 1ms,
+                .base = clock_.base(),
+                .least_us = bounds_.least / 1us,
+                .most_us = bounds_.most / 1us,
+                .at_us = bounds_.at.time_since_epoch() / 1us};
   anchor.checksum = anchor.Checksum();
   const auto written =
       co_await Try(Blocking([disk = disk_, bytes = PackVersioned(kAnchorVersion, anchor)] {
-        disk->Remove(kFile);
+        // In place if it can, so that a kill at any moment leaves a file.
+        if (disk->Open(kFile, /*create=*/true)->Size() > bytes.size()) disk->Remove(kFile);
         disk->Open(kFile, /*create=*/true)->Write(0, bytes);
       }));
-  if (!written.ok()) remembered_ms_.reset();
+  if (!written.ok()) remembered_.reset();
 }
 
 Task<ClockReading> ClockKeeper::Answer() const {
-  co_return ClockReading{
-      basis_,         clock_.base(), clock_.FineSteady() / 1us, clock_.Error() / 1us, WallNow(),
-      clock_.ruler(), Holder()};
+  const int64_t least_us = (Now().time_since_epoch() + bounds_.least) / 1us;
+  co_return ClockReading{basis_,
+                         clock_.base(),
+                         clock_.FineSteady() / 1us,
+                         clock_.Error() / 1us,
+                         WallNow(),
+                         clock_.ruler(),
+                         Holder(),
+                         least_us,
+                         bounds_.Doubt(Now()) / 1us,
+                         defers_};
 }
 
 // The other node read its clocks at some moment of the call. If that allows its machine's clock to
@@ -281,7 +316,10 @@ Task<ClockKeeper::Sample> ClockKeeper::Ask(NodeId node) {
                       .ruler = read.ruler};
   const WallMs machine_ms =
       std::clamp(WallNow(), read.machine_ms, read.machine_ms + trip / 1ms + 1);
-  co_return Sample{read.basis, read.base, fix, machine_ms - clock_.Steady(), read.holder};
+  const Duration least = 1us * read.least_us - sent.time_since_epoch();
+  const TimeBounds bounds{least - trip - kRounding, least + 1us * read.doubt_us + kRounding, sent};
+  co_return Sample{read.basis,  read.base,           fix,        bounds, machine_ms - LeastSteady(),
+                   read.holder, 1us * read.doubt_us, read.defers};
 }
 
 // Asks the next nodes in id order, as the detector does, so that few connections are added.
@@ -306,7 +344,8 @@ Task<ClockKeeper::Poll> ClockKeeper::AskOthers(size_t count, bool hurry) {
     // A silent node must not hold up one that is starting.
     if (hurry && poll.size() == 2) deadline = Now() + kRetry;
   }
-  poll.push_back({basis_, clock_.base(), clock_.fix(), WallNow() - clock_.Steady(), Holder()});
+  poll.push_back(
+      {basis_, clock_.base(), clock_.fix(), bounds_, WallNow() - LeastSteady(), Holder()});
   co_return poll;
 }
 
@@ -327,35 +366,48 @@ Task<> ClockKeeper::KeepInStep() {
   for (Instant followed_at = Now();;) {
     const bool leads = co_await FollowParent() && !co_await FollowHolder();
     if (!leads) followed_at = Now();
-    if (leads && !IsRuler()) co_await Sharpen();
-    if (IsRuler() ||
-        (leads && (Now() >= followed_at + kHandover || clock_.Error() > kSmallError))) {
+    const bool is_outdone = leads && !IsRuler() && co_await Sharpen();
+    defers_ = is_outdone && Now() < followed_at + kDeference;
+    const bool is_due = Now() >= followed_at + kHandover || clock_.Error() > kSmallError;
+    if (IsRuler() || (leads && is_due && !defers_)) {
       // It is its own ruler, so it has no error while it stays so.
-      const SteadyFix exact{clock_.fix().over_monotonic, {}, Now() + 2 * kRound};
-      Take({.base = clock_.base(), .fix = exact}, Basis::kAgreement);
+      const Duration offset = IsRuler() ? clock_.fix().over_monotonic : bounds_.least;
+      Take({.base = clock_.base(), .fix = {offset, {}, Now() + 2 * kRound}}, Basis::kAgreement);
     }
     // Children that asked together would wait for each other, and that counts as error.
     co_await Sleep(kRound / 2 + Duration(Random() % kRound.count()));
   }
 }
 
-// A new ruler's error becomes the whole site's for good, and its fellows may know the time better.
-Task<> ClockKeeper::Sharpen() {
+bool ClockKeeper::HasTime(const Sample& sample) const {
+  return sample.basis == Basis::kAgreement && sample.base.IsSameAs(clock_.base()) &&
+         AreClose(sample.fix, clock_.fix());
+}
+
+// A new ruler may set the whole site back by its doubt, and its fellows may have less.
+Task<bool> ClockKeeper::Sharpen() {
   const Instant give_up = Now() + kHandover;
-  for (int tries = 0; tries < kTriesPerRound && clock_.Error() > kSmallError && Now() < give_up;) {
-    const Poll poll = co_await AskOthers(kAskedAtStart, /*hurry=*/true);
+  const auto doubts_more_than = [this](Duration doubt) {
+    return bounds_.Doubt(Now()) > 2 * (doubt + kSmallError);
+  };
+  std::optional<Sample> surest;
+  for (int tries = 0; tries < kTriesPerRound && doubts_more_than(0s) && Now() < give_up;) {
+    Poll poll = co_await AskOthers(kAskedAtStart, /*hurry=*/true);
+    poll.pop_back();
     for (const Sample& sample : poll) {
-      const bool has_time = sample.basis == Basis::kAgreement &&
-                            sample.base.IsSameAs(clock_.base()) &&
-                            AreClose(sample.fix, clock_.fix());
-      if (has_time && sample.fix.ErrorNow() < clock_.Error()) Take(sample, Basis::kAgreement);
+      if (!HasTime(sample)) continue;
+      bounds_.Hear(sample.bounds);
+      if (!surest || sample.doubt <= surest->doubt) surest = sample;
     }
-    if (poll.size() > 1) {
-      ++tries;
-    } else {
+    if (poll.empty()) {
       co_await Sleep(kRetry);
+    } else {
+      ++tries;
     }
   }
+  if (!surest || !doubts_more_than(surest->doubt)) co_return false;
+  holder_ = surest->holder;
+  co_return true;
 }
 
 Task<bool> ClockKeeper::FollowParent() {
@@ -391,10 +443,8 @@ Task<bool> ClockKeeper::FollowHolder() {
 Task<bool> ClockKeeper::Follow(NodeId node) {
   for (int tries = 0; tries < kTriesPerRound; ++tries) {
     Result<Sample> sample = co_await Try(Ask(node));
-    const bool has_time = sample.ok() && sample->basis == Basis::kAgreement &&
-                          sample->base.IsSameAs(clock_.base()) &&
-                          AreClose(sample->fix, clock_.fix());
-    if (!has_time) co_return tries > 0;
+    if (!sample.ok() || !HasTime(*sample) || sample->defers) co_return tries > 0;
+    bounds_.Hear(sample->bounds);
     const Duration apart =
         std::chrono::abs(sample->fix.over_monotonic - clock_.fix().over_monotonic);
     const Duration error = sample->fix.ErrorNow();

@@ -3,6 +3,7 @@
 #include "cluster/members/cluster.h"
 #include "core/runtime/disk.h"
 #include "core/runtime/scope.h"
+#include "node/time_bounds.h"
 
 namespace harbor {
 
@@ -16,8 +17,13 @@ struct ClockReading {
   int64_t error_us = 0;
   WallMs machine_ms = 0;
   RulerId ruler{};
-  NodeId holder{};  // The node whose own clock the ruler is, as far as this one knows.
-  HARBOR_FIELDS(basis, base, steady_us, error_us, machine_ms, ruler, holder);
+  NodeId holder{};       // The node whose own clock the ruler is, as far as this one knows.
+  int64_t least_us = 0;  // The steady time by its bounds, and their doubt.
+  int64_t doubt_us = 0;
+  bool defers =
+      false;  // It has no ruler, and leaves the lead to a node that knows the time better.
+  HARBOR_FIELDS(basis, base, steady_us, error_us, machine_ms, ruler, holder, least_us, doubt_us,
+                defers);
 };
 
 struct ReadClock {
@@ -31,8 +37,8 @@ struct ReadClock {
 // records it in etcd. Most members must answer for that, since silent ones may be running.
 //
 // From then on one node's clock is the site's ruler. The first member reads it, or makes its own
-// the ruler if it cannot, and the time reaches the others down a tree. Machines' wall clocks change
-// the date, and never steady time.
+// the ruler if it cannot, and the time reaches the others down a tree. A new ruler begins by its
+// node's TimeBounds. Machines' wall clocks change the date, and never steady time.
 class ClockKeeper {
  public:
   // `boot` names this run of the machine's monotonic clock.
@@ -44,8 +50,11 @@ class ClockKeeper {
     ClockReading::Basis basis{};
     TimeBase base;
     SteadyFix fix;
-    int64_t machine_ms = 0;  // Less this node's steady time.
+    TimeBounds bounds{fix.over_monotonic, fix.over_monotonic, Now()};
+    int64_t machine_ms = 0;  // Less this node's LeastSteady.
     NodeId holder{};
+    Duration doubt{};  // That node's own.
+    bool defers = false;
   };
   // This node's own comes last.
   using Poll = std::vector<Sample>;
@@ -69,13 +78,17 @@ class ClockKeeper {
   Task<bool> HeedFounder(MetaStore::Record record);
   void CheckAgainst(Poll poll);
   Task<> KeepInStep();
-  Task<> Sharpen();
+  // Yields whether a fellow still knows the time far better.
+  Task<bool> Sharpen();
+  bool HasTime(const Sample& sample) const;
   // Yields whether this node leads.
   Task<bool> FollowParent();
   Task<bool> FollowHolder();
   Task<bool> Follow(NodeId node);
   bool IsRuler() const { return clock_.fix().ruler == RulerId{}; }
   NodeId Holder() const;
+  // The date is measured against this, which a slow answer does not move.
+  WallMs LeastSteady() const { return (Now().time_since_epoch() + bounds_.least) / 1ms; }
   Task<> ConsiderStep();
   void Take(const Sample& sample, ClockReading::Basis basis);
 
@@ -87,7 +100,9 @@ class ClockKeeper {
                          cluster_.view().OwnerOf(LogId{0}).node != NodeId{};
   ClockReading::Basis basis_ = ClockReading::Basis::kMachine;
   NodeId holder_{};
-  std::optional<int64_t> remembered_ms_;
+  TimeBounds bounds_;
+  bool defers_ = false;
+  std::optional<TimeBounds> remembered_;
   // A step that most machines have made, and since when.
   std::optional<std::pair<int64_t, Instant>> step_;
   Scope scope_;

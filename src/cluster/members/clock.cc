@@ -5,7 +5,6 @@
 namespace harbor {
 namespace {
 
-constexpr int64_t kMostDrift = 10'000;  // One part in so many.
 // Clocks that are further apart than twice this do not agree at all.
 constexpr Duration kMostError = 1ms * kClockToleranceMs / 2;
 // Machines' clocks are read to about this. Following less would make the date jitter.
@@ -20,9 +19,7 @@ Duration AgeOfStamp(WallMs stamp_ms, WallMs now_ms, Instant first_seen) {
   return 1ms * std::max<int64_t>(now_ms - stamp_ms, 0);
 }
 
-Duration SteadyFix::ErrorNow() const {
-  return std::min(error + std::max(Now() - at, Duration{}) / kMostDrift, kMostError);
-}
+Duration SteadyFix::ErrorNow() const { return std::min(error + DriftIn(Now() - at), kMostError); }
 
 Duration ClusterClock::FineSteady() const {
   if (!fix_) return 1ms * (WallNow() - settings_.clock_steps_ms);

@@ -13,6 +13,23 @@ constexpr bool ClocksAgree(WallMs one, WallMs other) {
   return one <= other + kClockToleranceMs && other <= one + kClockToleranceMs;
 }
 
+// The most that two monotonic clocks move apart in so long.
+constexpr Duration DriftIn(Duration span) { return std::max(span, Duration{}) / 10'000; }
+
+// Counts that drift in whole milliseconds.
+class DriftMeter {
+ public:
+  // What has built up by `until`, and has not been taken yet.
+  int64_t TakeMs(Instant until) {
+    const int64_t ms = DriftIn(until - began_) / 1ms;
+    return ms - std::exchange(taken_ms_, ms);
+  }
+
+ private:
+  Instant began_ = Now();
+  int64_t taken_ms_ = 0;
+};
+
 // A site's times at one moment.
 struct SiteTime {
   WallMs steady_ms = 0;

@@ -223,6 +223,8 @@ void LogClock::Hear(Lead least, std::optional<int64_t> slack_ms) {
   if (state.settings.TakesWrites() && least.spell == TimedTerm().spell() && RunsOn(TimedTerm())) {
     return;
   }
+  // Only while entries come: two standbys that follow each other would lose time for good.
+  if (slack_ms) leads_.Lower(drift_.TakeMs(EndSeenAt()));
   leads_.Hear(site().base(), least, slack_ms);
   // What is left out now is stored when a peer next tells it.
   if (context_.writable() && (!storing_ || storing_->ready()) && leads_.DifferFrom(state.leads)) {

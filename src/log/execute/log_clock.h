@@ -84,6 +84,7 @@ class LogClock {
   Directory& directory_;
   LogEntries& entries_;
   Leads leads_;
+  DriftMeter drift_;
   std::optional<Future<>> storing_;
   std::optional<Gaps> settled_;  // As an operator left them.
   SpellId next_spell_;

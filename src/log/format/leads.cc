@@ -7,6 +7,8 @@ namespace {
 
 // Smaller differences are noise. Two standbys that follow each other would pass them to and fro.
 constexpr int64_t kNoiseMs = 100;
+// An heir goes by the stored lead, and one that is too high expires keys early.
+constexpr int64_t kMostOverstatedMs = 2;
 
 }  // namespace
 
@@ -28,10 +30,17 @@ void Leads::Hear(const TimeBase& present, Lead least, std::optional<int64_t> sla
   }
 }
 
+void Leads::Lower(int64_t ms) {
+  for (Lead& lead : known) {
+    lead.ms -= ms;
+  }
+}
+
 bool Leads::DifferFrom(const Leads& stored) const {
   return std::ranges::any_of(known, [&](const Lead& lead) {
     const std::optional<int64_t> stored_ms = stored.Of(lead.spell, base);
-    return !stored_ms || std::abs(*stored_ms - lead.ms) > kNoiseMs;
+    return !stored_ms || lead.ms > *stored_ms + kNoiseMs ||
+           lead.ms < *stored_ms - kMostOverstatedMs;
   });
 }
 

@@ -23,6 +23,8 @@ struct Leads {
   // Notes that a lead is at least this. With `slack_ms` it is also at most so much more, which lets
   // a standby follow a source whose clocks run slower than its own.
   void Hear(const TimeBase& present, Lead least, std::optional<int64_t> slack_ms = {});
+  // Allows for this site's clock having gained so much on the source's.
+  void Lower(int64_t ms);
   // Whether these are worth storing in place of those.
   bool DifferFrom(const Leads& stored) const;
 

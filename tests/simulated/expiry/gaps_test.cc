@@ -197,46 +197,6 @@ TEST(SteadyClock, IsBegunOnceByNodesThatBootTogether) {
   }
 }
 
-// The ruler restarts three times, while its fellows stall. Afterwards they are still `late`.
-Duration ShiftAfterRestartsOfTheRuler(Duration late) {
-  Clocks clocks(TwoLogs(Topology::kAlone));
-  Site& site = clocks.primary();
-  Node& first = *std::ranges::min_element(site.nodes(), {}, &Node::id);
-  Node& last = *std::ranges::max_element(site.nodes(), {}, &Node::id);
-  // Whichever began the clock, the first keeps it after this.
-  for (Node& node : site.nodes()) {
-    if (&node != &first) site.Boot(node);
-    clocks.RunFor(8s);
-  }
-  const auto steady = [&] {
-    const auto entered = last.machine.Enter();
-    return last.core->cluster().clock().FineSteady() - clocks.world().elapsed();
-  };
-  const Duration before = steady();
-  for (int restarts = 0; restarts < 3; ++restarts) {
-    const Duration stall_ends = clocks.world().elapsed() + 600ms;
-    clocks.intercept = [&](const Scenario::Message& message) {
-      const bool asks = message.method == "node.clock" && message.reply == nullptr &&
-                        message.from.name == first.name();
-      const Duration left = std::max<Duration>(stall_ends - clocks.world().elapsed(), late);
-      return Scenario::Fate{.delay = asks ? left : 0s};
-    };
-    site.Boot(first);
-    clocks.RunFor(10s);
-    clocks.intercept = nullptr;
-  }
-  return steady() - before;
-}
-
-TEST(SteadyClock, IsNotPutAheadByARulerThatRestartsWhileItsFellowsStall) {
-  EXPECT_LT(std::chrono::abs(ShiftAfterRestartsOfTheRuler(0s)) / 1ms, 5);
-}
-
-TEST(OpenBug, ARulerThatRestartsWhileEveryAnswerIsSlowPutsTheTimeAhead) {
-  const int64_t shift_ms = ShiftAfterRestartsOfTheRuler(40ms) / 1ms;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(shift_ms, 5), "shift_ms");
-}
-
 // A call that is slow one way only puts its caller's time off by half of that, and nothing shows in
 // which direction.
 TEST(SteadyClock, OrdersDependentWritesAcrossNodesWhoseTimesAreApart) {

@@ -360,6 +360,17 @@ struct TwoRulers : WritesInTurn {
   Node* Owner(uint32_t log) { return scenario.primary().Owner(LogId{log}); }
   Node* LaterOwner() { return std::ranges::max({Owner(0), Owner(1)}, {}, IdOf); }
 
+  // Rulers begin close together. This stands for the drift of a long partition.
+  static bool SetBackIfRuler(Node& node) {
+    const auto entered = node.machine.Enter();
+    ClusterClock& clock = node.core->cluster().clock();
+    SteadyFix fix = clock.fix();
+    if (fix.ruler != RulerId{}) return false;
+    fix.over_monotonic -= 100ms;
+    clock.Set(clock.base(), fix, /*agreed=*/true);
+    return true;
+  }
+
   // Whether one owner's time is surely behind the other's, though both are sure of theirs.
   bool AreApart() {
     std::vector<Duration> earliest;
@@ -382,6 +393,7 @@ struct TwoRulers : WritesInTurn {
   // The last entry that "far" gets of one log is followed at once by a write to the other.
   void ExpectOneMomentOnceTheyAreApart() {
     WriteInTurn(scenario.primary(), 5);
+    ASSERT_TRUE(scenario.RunUntil([this] { return SetBackIfRuler(*off); }, 20s));
     ASSERT_TRUE(scenario.RunUntil([this] { return AreApart(); }, 20s));
     WriteInTurn(scenario.primary(), 1);
     Write(held_back);

@@ -1,0 +1,175 @@
+// Slow answers about the time, which must move neither the site's time nor a deadline.
+
+#include <gtest/gtest.h>
+
+#include "testkit/simulator/clocks_fixture.h"
+
+namespace harbor::simulate {
+namespace {
+
+// A slow question puts the asker's estimate ahead, and a slow answer puts it behind.
+enum class SlowLeg : uint8_t { kQuestion, kAnswer };
+
+class SlowTime : public Clocks {
+ public:
+  explicit SlowTime(SlowLeg leg, Topology topology = Topology::kAlone)
+      : Clocks(TwoLogs(topology)), leg_(leg) {}
+
+  Node& first() { return *std::ranges::min_element(primary().nodes(), {}, &Node::id); }
+
+  // Whichever node began the clock, the first keeps it after this.
+  void MakeTheFirstTheRuler() {
+    for (Node& node : primary().nodes()) {
+      if (&node != &first()) primary().Boot(node);
+      RunFor(8s);
+    }
+  }
+
+  // For the askers whose names begin so. Their calls stall for 0.6 s, and are then still `late`.
+  void Delay(const std::string& askers, Duration late) {
+    intercept = [=, this, stall_ends = world().elapsed() + 600ms](const Message& message) {
+      const bool is_answer = message.reply != nullptr;
+      const bool is_slow = message.method == "node.clock" &&
+                           is_answer == (leg_ == SlowLeg::kAnswer) &&
+                           (is_answer ? message.to : message.from).name.starts_with(askers);
+      return Fate{.delay = is_slow ? std::max<Duration>(stall_ends - world().elapsed(), late) : 0s};
+    };
+  }
+
+  // By how much the site's time has moved once answers are quick again.
+  int64_t ShiftMs(const std::function<void()>& faults) {
+    const Duration before = SteadyOverTruth();
+    faults();
+    intercept = nullptr;
+    RunFor(10s);
+    return (SteadyOverTruth() - before) / 1ms;
+  }
+
+  // The log's time less the true time.
+  int64_t LogAheadMs(Site& site) {
+    int64_t ahead_ms = 0;
+    Do(site, true,
+       [&](Transaction& data) { ahead_ms = data.time().now_ms - world().elapsed() / 1ms; });
+    return ahead_ms;
+  }
+
+  int64_t AheadOfDateMs() {
+    int64_t ahead_ms = 0;
+    Do(primary(), true, [&](Transaction& data) { ahead_ms = data.time().ahead_of_date_ms; });
+    return ahead_ms;
+  }
+
+  void ExpectPromotionNotToPutTheLogAhead(int64_t ahead_ms) {
+    Stop(primary(), /*new_boot=*/false);
+    intercept = nullptr;
+    RunFor(5s);
+    ASSERT_TRUE(Attempt(Operator(*this).Promote(dr(), false)).ok());
+    const int64_t shift_ms = LogAheadMs(dr()) - ahead_ms;
+    EXPECT_LE(shift_ms, 0);
+    EXPECT_GE(shift_ms, -300);
+  }
+
+ private:
+  Duration SteadyOverTruth() {
+    Node& last = *std::ranges::max_element(primary().nodes(), {}, &Node::id);
+    const auto entered = last.machine.Enter();
+    return last.core->cluster().clock().FineSteady() - world().elapsed();
+  }
+
+  const SlowLeg leg_;
+};
+
+void ExpectUnmoved(int64_t shift_ms) {
+  EXPECT_LE(shift_ms, 0);
+  EXPECT_GT(shift_ms, -5);
+}
+
+class SlowClockCalls : public testing::TestWithParam<SlowLeg> {};
+
+TEST_P(SlowClockCalls, DoNotMoveTheTimeWhenTheRulerRestartsOrBoots) {
+  for (const bool new_boot : {false, true}) {
+    for (const Duration late : {0ms, 40ms}) {
+      SCOPED_TRACE(fmt::format("boot: {}, late by {} ms", new_boot, late / 1ms));
+      SlowTime time(GetParam());
+      time.MakeTheFirstTheRuler();
+      ExpectUnmoved(time.ShiftMs([&] {
+        for (int restarts = 0; restarts < 3; ++restarts) {
+          time.Delay(time.first().name(), late);
+          Clocks::Stop(time.first(), new_boot);
+          time.primary().BootStopped();
+          time.RunFor(10s);
+        }
+      }));
+    }
+  }
+}
+
+TEST_P(SlowClockCalls, DoNotMoveTheTimeWhenTheSiteRestarts) {
+  SlowTime time(GetParam());
+  ExpectUnmoved(time.ShiftMs([&] {
+    time.Delay("primary", 300ms);
+    time.Restart(time.primary(), /*new_boot=*/false);
+    time.RunFor(10s);
+  }));
+}
+
+TEST_P(SlowClockCalls, DoNotMoveTheTimeWhenOneRulerDiesAfterAnother) {
+  SlowTime time(GetParam());
+  time.MakeTheFirstTheRuler();
+  std::map<NodeId, Node*> by_id;
+  for (Node& node : time.primary().nodes())
+    by_id[node.id()] = &node;
+  ExpectUnmoved(time.ShiftMs([&] {
+    time.Delay("primary", 300ms);
+    for (Node* node : by_id | std::views::values | std::views::take(2)) {
+      node->machine.Crash();
+      time.RunFor(10s);
+    }
+  }));
+}
+
+// Entries' dates would go back, and so would those of deadlines.
+TEST_P(SlowClockCalls, DoNotMoveALogsDate) {
+  SlowTime time(GetParam());
+  const int64_t before_ms = time.AheadOfDateMs();
+  time.Delay("primary", 300ms);
+  time.Restart(time.primary(), /*new_boot=*/false);
+  for (int seconds = 0; seconds < 20; ++seconds) {
+    if (seconds == 10) time.intercept = nullptr;
+    EXPECT_EQ(time.AheadOfDateMs(), before_ms) << seconds;
+    time.RunFor(1s);
+  }
+}
+
+TEST_P(SlowClockCalls, DoNotPutAStandbyAheadOfItsSource) {
+  for (const bool on_standby : {false, true}) {
+    SlowTime time(GetParam(), Topology::kPair);
+    const int64_t ahead_ms = time.LogAheadMs(time.primary());
+    Site& site = on_standby ? time.dr() : time.primary();
+    time.Delay(site.name(), 200ms);
+    time.Restart(site, /*new_boot=*/false);
+    time.RunFor(20s);
+    time.ExpectPromotionNotToPutTheLogAhead(ahead_ms);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, SlowClockCalls, testing::Values(SlowLeg::kQuestion, SlowLeg::kAnswer));
+
+TEST(SteadyClock, OfAStandbyThatRunsFastDoesNotGainOnItsSource) {
+  SlowTime time(SlowLeg::kQuestion, Topology::kPair);
+  const int64_t ahead_ms = time.LogAheadMs(time.primary());
+  for (int seconds = 0; seconds < 900; ++seconds) {
+    time.RunFor(1s);
+    for (Node& node : time.dr().nodes()) {
+      const auto entered = node.machine.Enter();
+      ClusterClock& clock = node.core->cluster().clock();
+      SteadyFix fix = clock.fix();
+      fix.over_monotonic += 80us;
+      if (fix.ruler == RulerId{}) clock.Set(clock.base(), fix, /*agreed=*/true);
+    }
+  }
+  time.ExpectPromotionNotToPutTheLogAhead(ahead_ms);
+}
+
+}  // namespace
+}  // namespace harbor::simulate
