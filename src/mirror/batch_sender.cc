@@ -152,6 +152,9 @@ Task<> BatchSender::Send() {
     size_t raw_bytes = 0;
     last_sent = Now();
     batch.chunk = co_await NextChunk(history.EndOfTerm(terms_->next, last()), raw_bytes);
+    batch.level = open_log_.state().settings.level;
+    // The sink would refuse it, but a lander would not.
+    if (batch.level > terms_->sink_level) co_return;
     if (raw_bytes <= kFullCommitBytes) large_turn.reset();
     co_await link_.Spend(peer_.bytes_per_second, batch.chunk.bytes.size());
     batch.reign = ReignOf(open_log_);

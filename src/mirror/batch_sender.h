@@ -22,6 +22,7 @@ class BatchSender {
     Filter filter;
     Position next = 0;
     Position held_when_asked = 0;
+    FormatLevel sink_level{};
   };
 
   // `confirmed` is told each position through which the peer holds the log.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/members/levels.h"
 #include "mirror/admission.h"
 #include "mirror/following.h"
 #include "mirror/own_settings.h"
@@ -114,6 +115,10 @@ Task<> Shipper::Converse(Locate locate) {
     if (shared < held) problem_ = {"the peer is not a standby"};
     co_return;
   }
+  if (const FormatLevel level = open_log_.state().settings.level; sink.level < level) {
+    problem_ = {DescribeLowerLevel(peer_.name, sink.level, level), Obstacle::kLowerLevel};
+    co_return;
+  }
   if ((needs_seed && sink.last > 0) || !CanFinishSeed(open_log_, sink)) {
     Refuse(Obstacle::kNeedsSeed,
            "the peer cannot follow on from what it holds, and needs a new seed");
@@ -124,7 +129,7 @@ Task<> Shipper::Converse(Locate locate) {
   if (sink.seed.copying || needs_seed) co_return co_await Seed(sink);
 
   if (sink.time) sender_.HearSink(*sink.time, Now() - asked_at);
-  co_await sender_.Run({*sink_, route_, filter_, shared + 1, held});
+  co_await sender_.Run({*sink_, route_, filter_, shared + 1, held, sink.level});
 }
 
 Task<SinkState> Shipper::FirstAnswer(Position last) {
@@ -258,6 +263,7 @@ Task<> Shipper::Seed(SinkState sink) {
     // It is read while earlier ones cross the link.
     SeedRows piece = co_await seeder.NextPiece(window.piece_bytes());
     piece.reign = ReignOf(open_log_);
+    piece.level = open_log_.state().settings.level;
     const size_t bytes = piece.rows.size();
     while (!window.HasRoomFor(bytes)) {
       co_await window.AwaitOldest();

@@ -1,5 +1,6 @@
 #include "mirror/sink.h"
 
+#include "cluster/members/levels.h"
 #include "cluster/members/placement.h"
 #include "core/runtime/stages.h"
 #include "mirror/admission.h"
@@ -78,7 +79,8 @@ Task<SinkState> Sink::Describe(Probe probe) {
       // Each `rejoin` counts as a demotion.
       .wants_rows = last == 0 && state.settings.demotions > 0,
       .lacks_room = lacks_room,
-      .time = TimeForReceipt(open_log_)};
+      .time = TimeForReceipt(open_log_),
+      .level = state.settings.level};
 }
 
 bool Sink::LacksRoomAfter(Position last) const {
@@ -197,6 +199,7 @@ Task<size_t> Sink::CountHarmless(RunPtr run) {
 // Landed entries may be absorbed at any moment, even in the log's turn.
 Task<Committer::Part> Sink::Admit(Batch batch, uint64_t number) {
   CheckTakesEntries(batch.reign, committer_.end().position);
+  RequireLevel(open_log_.state().settings, batch.level);
   // Even for a repeat, since its receipt lets that source land entries without this sink.
   if (const ClusterId sole = open_log_.state().sole_source;
       sole != ClusterId{} && sole != batch.route.from) {

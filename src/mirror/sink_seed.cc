@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/members/levels.h"
 #include "cluster/members/placement.h"
 #include "log/state/rows.h"
 #include "mirror/admission.h"
@@ -107,6 +108,7 @@ Task<Empty> Sink::Load(SeedRows piece) {
   }
   const auto turn = co_await open_log_.turn.Lock();
   CheckTakesEntries(piece.reign, open_log_.entries.last());
+  RequireLevel(open_log_.state().settings, piece.level);
   if (!HasRoom(open_log_.context.cluster)) {
     unfit_after_ = open_log_.entries.last();
     throw DisksAreFull();

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/members/detector.h"
+#include "cluster/members/levels.h"
 #include "cluster/members/news.h"
 #include "cluster/members/placement.h"
 #include "cluster/members/view_follower.h"
@@ -91,6 +92,7 @@ class RunningCore final : public Core {
     server_.Handle<IsAheadOfEtcd>(
         [this](IsAheadOfEtcd request) { return follower_.Answer(request, LatestBoundVersion()); });
     server_.Handle<GetNodeStatus>([this](GetNodeStatus) { return Ready(Status()); });
+    server_.Handle<GetLevels>([this](GetLevels) { return Ready(LevelsOf(cluster_.view())); });
     ServeLogRequests(server_, cluster_, *host_);
     primary_search_.emplace(cluster_, server_, [this] { return SourceAddresses(); });
     scope_.Spawn(RunUntilDismissed());
@@ -136,9 +138,9 @@ class RunningCore final : public Core {
   }
 
   Task<> RunUntilDismissed() {
-    Result<> ended =
-        co_await Try(FirstOf(membership_->UntilSuperseded(), membership_->KeepIdentity(),
-                             membership_->WatchAbsentFounders(), roster_.Run(), Run()));
+    Result<> ended = co_await Try(FirstOf(
+        membership_->UntilOutgrown(), membership_->UntilSuperseded(), membership_->KeepIdentity(),
+        membership_->WatchAbsentFounders(), roster_.Run(), Run()));
     surroundings_.network.Serve(nullptr);
     dismissed_.Set(std::move(ended));
   }
@@ -155,6 +157,7 @@ class RunningCore final : public Core {
                    ended.ok() ? "etcd is being rebuilt" : ended.error().what());
       for (auto joined = co_await Try(membership_->Join()); !joined.ok();
            joined = co_await Try(membership_->Join())) {
+        if (membership_->is_outgrown()) *joined;
         spdlog::error("cannot join: {}", joined.error().what());
         co_await Sleep(5s);
       }

@@ -4,6 +4,7 @@
 
 #include "cluster/members/domains.h"
 #include "cluster/members/first_settings.h"
+#include "cluster/members/levels.h"
 #include "core/runtime/backoff.h"
 #include "node/earlier_cluster.h"
 
@@ -102,6 +103,7 @@ Task<> Membership::TryToJoin() {
     co_await witness_.CheckBeforeJoining(view);
   }
   co_await CheckSettings(view.settings);
+  HeedLevel(view.settings);
   if (!identity_ && view.Find(self_.id()) == nullptr && co_await HoldsBlocks()) {
     Fail(Fault::kUnavailable,
          "this node has data, but etcd does not know it; run `harbor recover`");
@@ -153,6 +155,19 @@ Task<> Membership::YieldToSuccessor(const View& view) {
   was_superseded_ = false;
 }
 
+void Membership::HeedLevel(const Settings& settings) {
+  is_outgrown_ = is_outgrown_ || settings.level > self_.ceiling;
+  RequireCeiling(self_.ceiling, settings);
+}
+
+// The level passes a running node only if that is evicted, or etcd has been restored or rebuilt.
+Task<> Membership::UntilOutgrown() {
+  while (true) {
+    HeedLevel(cluster_.settings());
+    co_await cluster_.changed().Wait();
+  }
+}
+
 Task<> Membership::UntilSuperseded() {
   while (true) {
     // A recovery leaves records with no incarnation.
@@ -179,7 +194,8 @@ Task<> Membership::Create() {
     Fail(Fault::kUnavailable,
          "etcd is empty, but this node has been in a cluster; run `harbor recover`");
   }
-  const Settings settings = FirstSettings(initial_, trusted_clusters_);
+  Settings settings = FirstSettings(initial_, trusted_clusters_);
+  settings.level = self_.ceiling;
   co_await cluster_.meta().Commit(
       {.expect = {{SettingsKey(), 0}},
        .put = {{SettingsKey(), PackMeta(settings)}, {LineageKey(settings), ""}}});
@@ -254,11 +270,29 @@ Task<Member> Membership::Register(const View& view, bool disk_is_new) {
     record.duty_changes = known->duty_changes;
     if (record.duty == Duty::kEvicted) record.Readmit();
   }
-  const std::string key = MemberKey(self_.name);
-  const auto outcome = co_await cluster_.meta().Commit(
-      {.expect = {{key, view.RevisionOf(key)}}, .put = {{key, PackMeta(record)}}});
-  if (!outcome.applied) Fail(Fault::kUnavailable, "this node's record changed meanwhile");
+  co_await CommitRecord(view, record);
   co_return record;
+}
+
+// Either this sees the level that `upgrade finalize` sets, or that sees this node's ceiling.
+Task<> Membership::CommitRecord(const View& view, const Member& record) {
+  const std::string key = MemberKey(self_.name);
+  for (MetaStore::Revision checked = view.RevisionOf(SettingsKey());;) {
+    const auto outcome = co_await cluster_.meta().Commit(
+        {.expect = {{key, view.RevisionOf(key)}, {SettingsKey(), checked}},
+         .put = {{key, PackMeta(record)}, {std::string(kJoinKey), ""}},
+         .get = {SettingsKey()}});
+    if (outcome.applied) co_return;
+    // The settings may change while a large site starts, and reading the whole view costs more.
+    View latest;
+    latest.Merge(outcome.got.at(0));
+    if (latest.LastRevision() <= checked ||
+        LineageKey(latest.settings) != LineageKey(view.settings)) {
+      Fail(Fault::kUnavailable, "this node's record changed meanwhile");
+    }
+    HeedLevel(latest.settings);
+    checked = latest.LastRevision();
+  }
 }
 
 Task<> Membership::Adopt(ClusterId cluster, uint32_t generation, bool blank, uint32_t readmitted) {

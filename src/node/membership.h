@@ -41,6 +41,10 @@ class Membership {
   Task<> KeepIdentity();
   // Throws kRefused once another process has joined under this node's name.
   Task<> UntilSuperseded();
+  // Throws kRefused once the cluster's level is above this node's ceiling.
+  Task<> UntilOutgrown();
+  // Whether that was found, there or by Join. The process must then end.
+  bool is_outgrown() const { return is_outgrown_; }
   // As WatchForEarlierCluster, if this process took part in founding the cluster.
   Task<> WatchAbsentFounders();
   Task<> AnnounceStop();
@@ -57,9 +61,11 @@ class Membership {
   Task<> AnswerFor(ClusterId cluster);
   Task<> Create();
   Task<> CheckSettings(const Settings& settings);
+  void HeedLevel(const Settings& settings);
   Task<bool> HoldsBlocks();
   void RefuseAsEvicted(const Member& known, ClusterId cluster) const;
   Task<Member> Register(const View& view, bool disk_is_new);
+  Task<> CommitRecord(const View& view, const Member& record);
   Task<> Adopt(ClusterId cluster, uint32_t generation, bool blank, uint32_t readmitted = 0);
 
   Cluster& cluster_;
@@ -78,6 +84,7 @@ class Membership {
   std::optional<Identity> identity_;
   bool has_old_identity_ = false;
   bool was_superseded_ = false;
+  bool is_outgrown_ = false;
   Instant stop_yielding_at_ = kNever;
   Mutex saving_;
 };

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "testkit/simulator/deployment.h"
+#include "testkit/simulator/upgrades.h"
 
 namespace harbor::simulate {
 namespace {
@@ -39,6 +40,7 @@ class RecordingJob final : public Job {
     keys_.assign(kHotKeys.begin(), kHotKeys.end());
     keys_.insert(keys_.end(), kJournals.begin(), kJournals.end());
     keys_.emplace_back(kHash);
+    if (plan.ceiling == kLevelBelow) keys_.emplace_back(kList);
     keys_.push_back(ReceiptOf(rng.Between(0, write)));
     if (!writes()) return;
     observation.receipt = ReceiptOf(write);

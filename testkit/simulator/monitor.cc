@@ -218,6 +218,8 @@ Task<> Monitor::WatchNode(Site& site, Node& node) {
   while (true) {
     for (const LogId log : deployment_.logs()) {
       const std::shared_ptr<ServedLog> served = node.Find(log);
+      deployment_.verdict().Require(!served || served->settings().level <= node.ceiling,
+                                    "{} serves a log above its ceiling", node.name());
       if (!served || std::exchange(watched[log], served) == served) continue;
       const std::vector<LogStatus> held = node.core->Status().logs;
       const Epoch epoch = std::ranges::find(held, log, &LogStatus::id)->epoch;

@@ -39,6 +39,7 @@ struct Plan {
   Duration longest_cold_read{};
   int cpu_percent = 0;  // Of a core, which each node seems to use.
   bool drills = false;  // Whether branches are made and dropped beside the story.
+  FormatLevel ceiling = FormatLevel::kNewest;  // Of the nodes at first, and so the sites' level.
 };
 
 enum class Topology : uint8_t { kAlone, kPair, kFanOut, kChain, kRing, kDiamond };

@@ -5,6 +5,7 @@
 
 #include "testkit/simulator/rivalry.h"
 #include "testkit/simulator/story.h"
+#include "testkit/simulator/upgrades.h"
 
 namespace harbor::simulate {
 namespace {
@@ -62,6 +63,8 @@ RunSummary RunSeed(uint64_t seed) {
       DrawMachines(rng, site);
     }
   }
+  const bool upgrades = seed % 7 == 3 && !rivalry && !loses_too_many;
+  if (upgrades) plan.ceiling = kLevelBelow;
   Deployment deployment(seed, std::move(plan));
   LogPlan(deployment.plan());
   if (rivalry) {
@@ -69,7 +72,11 @@ RunSummary RunSeed(uint64_t seed) {
   } else if (loses_too_many) {
     Story(deployment).LoseTooManyDisks();
   } else {
-    Story(deployment).Tell();
+    if (upgrades) {
+      Story(deployment).TellWithUpgrade();
+    } else {
+      Story(deployment).Tell();
+    }
     deployment.drills().Finish();
   }
   sim::World& world = deployment.world();

@@ -144,6 +144,7 @@ Node& Site::AddNode(const std::string& domain) {
 
 void Site::Boot(Node& node) {
   node.machine.Start();
+  node.ceiling = installed ? installed(node) : deployment_.plan().ceiling;
   node.machine.Spawn(RunNode(node));
 }
 
@@ -221,6 +222,7 @@ CoreOptions Site::OptionsFor(const Node& node) const {
                   .client_address = node.machine.address(3)};
   options.self.machine = MachineOf(node);
   options.self.release = kRelease;
+  options.self.ceiling = node.ceiling;
   options.moved = node.starts_with_moved;
   for (size_t number = 0; number < plan_.nodes; ++number) {
     const std::string listed = plan_.NodeName(number);
@@ -255,7 +257,7 @@ static Task<int> MeasureSimulatedSpeed() {
 
 Task<> Site::ServeAs(Node& node) {
   sim::Machine& machine = node.machine;
-  EngineFactory& engines = machine.Own(WatchedEngines(*this, deployment_));
+  EngineFactory& engines = machine.Own(WatchedEngines(*this, node, deployment_));
   const auto cpu_time = [this] {
     return Now().time_since_epoch() * deployment_.plan().cpu_percent / 100;
   };

@@ -17,7 +17,8 @@ struct Node {
   const Node* original = nullptr;  // Of a twin.
   // To another failure domain, ever: a table that was placed before may be finished much later.
   bool moved = false;
-  bool starts_with_moved = false;  // As `harbor node --moved`.
+  bool starts_with_moved = false;              // As `harbor node --moved`.
+  FormatLevel ceiling = FormatLevel::kNewest;  // Of the program that it last started.
 
   const std::string& name() const { return original ? original->name() : machine.name(); }
   NodeId id() const { return NodeIdOf(name()); }
@@ -54,6 +55,9 @@ class Site {
   bool nodes_are_crowded = false;  // With full write buffers.
   size_t backlog_bytes = 0;        // Of clients' requests, on each node.
   Duration core_wait{};            // Of each node, at each turn of its loop.
+
+  // The ceiling of the program that a node starts. By default, the plan's.
+  std::function<FormatLevel(const Node&)> installed;
 
   std::set<uint32_t> dropped_branches;  // Those that an operator was told are gone.
 

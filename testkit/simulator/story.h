@@ -13,6 +13,8 @@ class Story {
   explicit Story(Deployment& deployment);
 
   void Tell();
+  // The same while nodes start with either of two releases. Then all sites are finalized.
+  void TellWithUpgrade();
   // Every answer must still be right, but there need not be any.
   void LoseTooManyDisks();
 
@@ -41,6 +43,7 @@ class Story {
   void LoseEtcdAfterUnseenLosses(Site& site);
   void CompleteRecovery(Site& site, const Operator::Verb& recover);
   void Seed(Site& empty);
+  void Upgrade();
 
   Deployment& deployment_;
   sim::Rng& rng_;

@@ -37,7 +37,7 @@ void Timeline::Append(const Entry& entry) {
   }
 }
 
-// A hash counts as an empty string with its expiry.
+// A hash or list counts as an empty string with its expiry.
 void Timeline::Note(const Effect& effect) {
   using enum EffectKind;
   const Bytes key(effect.key);
@@ -50,7 +50,7 @@ void Timeline::Note(const Effect& effect) {
     value.resize(effect.size);
     value.replace(effect.offset, effect.value.size(), effect.value);
     versions.push_back({last(), Cell{Crc32c(value), effect.deadline}});
-  } else if (effect.kind == kPutString || effect.kind == kPutHash) {
+  } else if (effect.kind == kPutString || effect.kind == kPutHash || effect.kind == kPutList) {
     strings_[key] = effect.value;
     versions.push_back({last(), Cell{Crc32c(effect.value), effect.deadline}});
   }

@@ -1,6 +1,7 @@
 #include "testkit/simulator/watched_engines.h"
 
 #include "log/directory/fixed_files.h"
+#include "testkit/simulator/upgrades.h"
 #include "testkit/simulator/watched_files.h"
 #include "testkit/world/sim_loop.h"
 
@@ -10,12 +11,13 @@ namespace {
 class WatchedEngine final : public Engine {
  public:
   WatchedEngine(std::unique_ptr<FileStore> files, std::unique_ptr<Engine> engine,
-                const DirectoryFiles& stored, Site& site, Verdict& verdict)
+                const DirectoryFiles& stored, Site& site, const Node& node, Verdict& verdict)
       : files_(std::move(files)),
         engine_(std::move(engine)),
         epoch_(stored.claim().epoch()),
         unsure_(stored.unsure()),
         site_(site),
+        node_(node),
         ledger_(site.ledger(stored.claim().log())),
         verdict_(verdict) {}
 
@@ -28,6 +30,7 @@ class WatchedEngine final : public Engine {
     for (auto& run : runs) {
       verdict_.Require(run->first == before + 1, "{}: entry {} is applied after {}", ledger_.name(),
                        run->first, before);
+      CheckLevels(verdict_, node_, *run);
       unreported_.push_back(run);
       ReportSureRuns();
       before = run->last;
@@ -42,6 +45,7 @@ class WatchedEngine final : public Engine {
   bool HasRoomForLargeRun() const override { return site_.engines_have_room; }
   bool NodeIsCrowded() const override { return site_.nodes_are_crowded; }
   Task<> Load(Rows rows, Applied at) override {
+    CheckLevels(verdict_, node_, rows);
     if (site_.tamper_with_seed) site_.tamper_with_seed(rows);
     return engine_->Load(std::move(rows), at);
   }
@@ -70,6 +74,7 @@ class WatchedEngine final : public Engine {
   const UnsureKeys& unsure_;
   mutable std::deque<std::shared_ptr<const Run>> unreported_;
   Site& site_;
+  const Node& node_;
   Ledger& ledger_;
   Verdict& verdict_;
 };
@@ -89,8 +94,8 @@ MemoryEngineOptions EngineOptions(Deployment& deployment) {
 
 class Factory final : public EngineFactory {
  public:
-  Factory(Site& site, Deployment& deployment)
-      : site_(site), deployment_(deployment), engines_(EngineOptions(deployment)) {}
+  Factory(Site& site, const Node& node, Deployment& deployment)
+      : site_(site), node_(node), deployment_(deployment), engines_(EngineOptions(deployment)) {}
 
   Task<std::unique_ptr<Engine>> Open(FileStore& files) override {
     // The Historian checks what past reads give.
@@ -99,19 +104,21 @@ class Factory final : public EngineFactory {
     auto watched = WatchedFiles(stored, site_, deployment_);
     auto engine = co_await engines_.Open(*watched);
     co_return std::make_unique<WatchedEngine>(std::move(watched), std::move(engine), stored, site_,
-                                              deployment_.verdict());
+                                              node_, deployment_.verdict());
   }
 
  private:
   Site& site_;
+  const Node& node_;
   Deployment& deployment_;
   MemoryEngineFactory engines_;
 };
 
 }  // namespace
 
-std::unique_ptr<EngineFactory> WatchedEngines(Site& site, Deployment& deployment) {
-  return std::make_unique<Factory>(site, deployment);
+std::unique_ptr<EngineFactory> WatchedEngines(Site& site, const Node& node,
+                                              Deployment& deployment) {
+  return std::make_unique<Factory>(site, node, deployment);
 }
 
 }  // namespace harbor::simulate

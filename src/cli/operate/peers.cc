@@ -4,6 +4,7 @@
 
 #include "cli/operate/rivals.h"
 #include "cli/operate/role_change.h"
+#include "cluster/members/levels.h"
 #include "mirror/admission.h"
 #include "mirror/peer_addresses.h"
 #include "mirror/peer_link.h"
@@ -25,16 +26,6 @@ Task<Location> LocateAt(Network& link, const Peer& peer, LogId log) {
     problem = answer->result.error().what();
   }
   Fail(Fault::kUnreachable, "cannot reach peer {}: {}", peer.name, problem);
-}
-
-Task<SinkState> ProbeOnce(Network& link, const Peer& peer, LogId log, const LogDescription& own) {
-  const Location location = co_await LocateAt(link, peer, log);
-  CheckPeerIdentity(own.settings, peer, location);
-  if (location.owner.empty()) Fail(Fault::kNotOwner, "peer {} does not serve yet", peer.name);
-  Probe probe{.route = {log, own.settings.id, location.id}};
-  probe.last = own.end.position;
-  probe.last_term = own.history.IdAt(probe.last);
-  co_return co_await link.Call(location.owner, probe);
 }
 
 Task<SinkState> ProbeSink(Network& link, const Peer& peer, LogId log, const LogDescription& own) {
@@ -67,17 +58,13 @@ Task<> CheckSink(Network& link, const Peer& peer, LogId log, const LogDescriptio
   if (reign.IsForeignTo(sink.reign) || reign.IsForeignTo(sink.followed)) {
     Fail(Fault::kRefused, "peer {} holds other data, which is never overwritten", peer.name);
   }
+  if (sink.takes_entries && sink.level < own.settings.level) {
+    throw Error(Fault::kRefused, DescribeLowerLevel(peer.name, sink.level, own.settings.level));
+  }
   if (sink.last == 0) co_return;
   if (sink.takes_entries && !peer.filter.Covers(sink.filter)) {
     Fail(Fault::kRefused, "peer {} holds keys that this filter leaves out", peer.name);
   }
-}
-
-// A founding cluster has no logs, and is taken for what it is about to be.
-Task<std::vector<LogDescription>> DescribeOwnLogs(Site& site) {
-  if (!site.settings().role.Is<roles::Founding>()) co_return co_await site.DescribeLogs();
-  const LogDescription empty{.settings = Transition(site.settings(), role_events::Insist{})};
-  co_return std::vector(site.settings().logs, empty);
 }
 
 Peer& Named(Settings& settings, const std::string& name) {
@@ -89,6 +76,22 @@ Peer& Named(Settings& settings, const std::string& name) {
 }
 
 }  // namespace
+
+Task<SinkState> ProbeOnce(Network& link, const Peer& peer, LogId log, const LogDescription& own) {
+  const Location location = co_await LocateAt(link, peer, log);
+  CheckPeerIdentity(own.settings, peer, location);
+  if (location.owner.empty()) Fail(Fault::kNotOwner, "peer {} does not serve yet", peer.name);
+  Probe probe{.route = {log, own.settings.id, location.id}};
+  probe.last = own.end.position;
+  probe.last_term = own.history.IdAt(probe.last);
+  co_return co_await link.Call(location.owner, probe);
+}
+
+Task<std::vector<LogDescription>> DescribeOwnLogs(Site& site) {
+  if (!site.settings().role.Is<roles::Founding>()) co_return co_await site.DescribeLogs();
+  const LogDescription empty{.settings = Transition(site.settings(), role_events::Insist{})};
+  co_return std::vector(site.settings().logs, empty);
+}
 
 Task<ClusterId> CheckPeer(Site& site, Network& link, Peer peer, bool force) {
   co_await site.Refresh();

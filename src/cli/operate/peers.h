@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/operate/site.h"
+#include "mirror/messages.h"
 
 namespace harbor {
 
@@ -16,6 +17,11 @@ Task<bool> AwaitFollowing(Site& site, Peer peer);
 // Lets go of the log that is kept for it. An unknown name is kNotFound.
 Task<> RemovePeer(Site& site, std::string name);
 Task<> ChangePeer(Site& site, std::string name, std::function<void(Peer&)> change);
+
+// Site::DescribeLogs. A founding cluster has no logs, and is taken for what it is about to be.
+Task<std::vector<LogDescription>> DescribeOwnLogs(Site& site);
+// Asks the owner of a log at the peer where it stands, and changes nothing there.
+Task<SinkState> ProbeOnce(Network& link, const Peer& peer, LogId log, const LogDescription& own);
 
 // For a change of roles, which outdates any pause of shipping to the other cluster.
 void EndPause(Settings& settings, const std::string& name);

@@ -5,6 +5,7 @@
 #include "cli/operate/find_directory.h"
 #include "cluster/members/domains.h"
 #include "cluster/members/landing_streams.h"
+#include "cluster/members/levels.h"
 #include "cluster/members/old_etcd.h"
 #include "cluster/members/record_upkeep.h"
 #include "cluster/members/role_transition.h"
@@ -106,7 +107,9 @@ void RestoreDuties(std::vector<Member>& nodes, const Roster& roster,
 // Or each node that joins would ask all these whether they run an earlier release.
 void NoteReleases(std::vector<Member>& nodes, std::vector<Result<NodeIdentity>>& identities) {
   for (size_t i = 0; i < identities.size(); ++i) {
-    if (identities[i].ok()) nodes[i].release = identities[i]->member.release;
+    if (!identities[i].ok()) continue;
+    nodes[i].release = identities[i]->member.release;
+    nodes[i].ceiling = identities[i]->member.ceiling;
   }
 }
 
@@ -195,6 +198,11 @@ void ExcuseEvicted(const std::vector<Member>& nodes, std::vector<Member>& missin
   }
 }
 
+// A restored etcd counts versions again, so the latest settings need not have the highest level.
+void KeepHigherLevel(Settings& settings, const Settings& other) {
+  if (other.id == settings.id) settings.level = std::max(settings.level, other.level);
+}
+
 // Leaves in `settings` only the branches that are open, and yields what is left of their logs. Such
 // a log may know of a later stage than any parent does, but nothing else of its settings counts.
 Task<std::vector<Result<FoundDirectory>>> FindBranches(Site& site, const DirectorySearch& search,
@@ -206,6 +214,7 @@ Task<std::vector<Result<FoundDirectory>>> FindBranches(Site& site, const Directo
   if (!logs.empty()) found = co_await FindLogs(site, search, logs, ask_etcd);
   for (auto& log : found) {
     check(*log);
+    KeepHigherLevel(settings, log->settings);
     if (log->settings.version <= settings.version) continue;
     settings.version = log->settings.version;
     settings.branches = log->settings.branches;
@@ -337,6 +346,7 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
   auto with_data = co_await Try(ClusterWithData(site, live, initial.logs, identities));
   if (!with_data.ok()) CheckFewMissing(missing, {}, initial.code);
   const ClusterId cluster = *with_data;
+  if (before.settings.id == cluster) RequireCeiling(site.ceiling(), before.settings);
   const Roster roster = co_await LatestRoster(site, live, cluster, before);
   RequireSameMachines(roster.members, nodes);
   AddUnlisted(nodes, roster, /*evicted=*/false);
@@ -390,7 +400,12 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
   }
   if (settings.version == 0 && before.settings.id == cluster) settings = before.settings;
   RequireSettingsOf(cluster, initial.logs, settings);
+  KeepHigherLevel(settings, before.settings);
+  for (auto& log : found) {
+    KeepHigherLevel(settings, log->settings);
+  }
   auto of_branches = co_await FindBranches(site, search, settings, ask_etcd, check);
+  RequireCeiling(site.ceiling(), settings);
   recovery.logs_found = std::ranges::count_if(std::span(found).first(initial.logs),
                                               [](auto& log) { return log->pointer.has_value(); });
   std::vector<Bytes> pointers = PointersFor(logs, found, granted, before);

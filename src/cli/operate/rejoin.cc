@@ -6,6 +6,7 @@
 #include "cli/operate/peers.h"
 #include "cli/operate/reigns.h"
 #include "cli/operate/row_export.h"
+#include "cluster/members/levels.h"
 #include "node/promotion_requests.h"
 
 namespace harbor {
@@ -27,6 +28,7 @@ void CheckPair(const Site& site, const Site& primary) {
   if (site.settings().logs != primary.settings().logs) {
     Fail(Fault::kRefused, "the clusters have different numbers of logs");
   }
+  RequireLevel(site.settings(), primary.settings().level);
 }
 
 // Yields the reign to follow.

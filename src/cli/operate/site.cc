@@ -1,5 +1,6 @@
 #include "cli/operate/site.h"
 
+#include "cluster/members/levels.h"
 #include "cluster/members/old_etcd.h"
 #include "cluster/members/record_check.h"
 #include "cluster/members/record_upkeep.h"
@@ -33,6 +34,7 @@ Task<> Site::Refresh() {
          "etcd has no cluster '{}': start its nodes, or run 'harbor recover' if etcd lost its data",
          name_);
   }
+  RequireCeiling(ceiling_, view.settings);
   if (began < view_read_at_) co_return;
   view_ = std::move(view);
   view_read_at_ = began;

@@ -4,6 +4,7 @@
 #include "cli/operate/peers.h"
 #include "cli/operate/promote.h"
 #include "cli/operate/reigns.h"
+#include "cluster/members/levels.h"
 #include "core/runtime/promise.h"
 #include "mirror/admission.h"
 
@@ -138,6 +139,9 @@ Task<> BecomeStandby(RoleChange& from, const Settings& leader) {
 Task<Duration> Swap(RoleChange& from, Site& to_site) {
   CheckMayHandOver(from, to_site);
   if (!IsPaused(from)) {
+    // Each is to ship to the other.
+    RequireLevel(to_site.settings(), from.settings().level);
+    RequireLevel(from.settings(), to_site.settings().level);
     co_await AwaitSmallLag(from.site(), to_site);
     co_await CheckReaches(to_site, from.site());
   }

@@ -1,8 +1,10 @@
 harbor_layer(verbs USES operate status local chaos collections)
 
 # Verbs register themselves, so nothing refers to their object files.
-add_executable(harbor main.cc)
-target_link_libraries(harbor PRIVATE $<LINK_LIBRARY:WHOLE_ARCHIVE,verbs>)
+add_library(harbor_main OBJECT main.cc)
+target_link_libraries(harbor_main PUBLIC $<LINK_LIBRARY:WHOLE_ARCHIVE,verbs>)
 if(NOT HARBOR_SANITIZE)
-  target_link_libraries(harbor PRIVATE jemalloc)
+  target_link_libraries(harbor_main PUBLIC jemalloc)
 endif()
+add_executable(harbor)
+target_link_libraries(harbor PRIVATE harbor_main)

@@ -53,6 +53,7 @@ CoreOptions OptionsFor(const Config& config, const NodeConfig& node, ConnectionL
   options.trusted_clusters = TrustedClusters(config);
   options.self = node.AsMember();
   options.self.release = kRelease;
+  options.self.ceiling = BuildCeiling();
   options.open_log.all_tails_bytes = config.memory_bytes / 16;
   // A commit is held about ten times over, by its owner and its holders.
   size_t& commit_bytes = options.open_log.commit_bytes;

@@ -233,6 +233,10 @@ void AdviseOnPeer(const Report& report, const std::string& name, AdviceList& adv
     advice.push_back({peer.lag.current ? Severity::kNote : Severity::kCritical, "seed",
                       fmt::format("{}, {}: {}.", name, unseeded.Names(), unseeded.Reason()),
                       "Run `harbor rejoin --reseed` on that cluster."});
+  } else if (const LogGroup& lower = by_obstacle[Obstacle::kLowerLevel]; !lower.empty()) {
+    advice.push_back({peer.lag.current ? Severity::kNote : Severity::kCritical, "level",
+                      fmt::format("Shipping waits: {}.", lower.Reason()),
+                      "The log is kept for it until then."});
   } else if (peer.paused) {
     advice.push_back({Severity::kWarning, "paused",
                       fmt::format("Shipping to {} is paused, so the log cannot be trimmed.", name),

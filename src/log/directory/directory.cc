@@ -39,6 +39,10 @@ void Directory::NoteEstablishing() {
 
 Future<> Directory::Commit(Edit edit, std::vector<Draft> drafts) {
   if (!context_.writable()) return Failed<Done>(Fault::kUnavailable, context_.standing.Describe());
+  const Settings& bound = state_->settings;
+  if (edit.settings && bound.version > 0 && edit.settings->level < bound.level) {
+    return Failed<Done>(Fault::kUnavailable, "etcd is older than the disks: its level is lower");
+  }
   edit.committed = context_.mark();
   queue_.push_back({std::move(edit), std::move(drafts), {}});
   queue_.back().committed.MayTakeEffect();

@@ -307,6 +307,7 @@ Task<std::shared_ptr<const Snapshot>> Executor::PrepareWorkspace() {
   // An engine that was opened again must first replay what the workspace has forgotten.
   auto snapshot = co_await applier_.SnapshotFrom(seen_applied_);
   seen_applied_ = snapshot->applied().position;
+  workspace_->SetLevel(directory_.state().settings.level);
   workspace_->SetDisksFull(!HasRoom(context_.cluster));
   workspace_->SetDeletesWait(context_.MustDeletesWait());
   workspace_->SetPatchBytes(context_.PatchBytes());

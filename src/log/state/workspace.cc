@@ -24,7 +24,9 @@ constexpr size_t kBytesPerPassedRow = 512;
 constexpr uint64_t kMostRowsOnLoop = 4096;
 
 Error AboveLevel() {
-  return {Fault::kInvalid, "the cluster's level does not allow this type of key yet"};
+  return {Fault::kInvalid,
+          "the cluster's level does not allow this type of key yet; an operator must run `harbor "
+          "upgrade finalize`"};
 }
 
 Error DisksFull() {

@@ -166,11 +166,15 @@ Task<> RequireNoLaterBlocks(LogContext& context, const Lineage& ancestors) {
 }
 
 // A log binds only what etcd has held, so later settings show a backup even if no log has moved.
-Task<> RequireSettingsAsLate(LogContext& context, uint64_t version) {
+Task<> RequireSettingsAsLate(LogContext& context, const Settings& bound) {
   Cluster& cluster = context.cluster;
+  if (bound.version == 0) co_return;
+  const auto are_later = [&] {
+    return bound.version > cluster.settings().version || bound.level > cluster.settings().level;
+  };
   // The former owner may have bound them since the claim.
-  if (version > cluster.settings().version) co_await cluster.Commit({.get = {SettingsKey()}});
-  if (version <= cluster.settings().version) co_return;
+  if (are_later()) co_await cluster.Commit({.get = {SettingsKey()}});
+  if (!are_later()) co_return;
   co_await StopOpening(context, {"etcd is older than the disks: the log has later settings",
                                  /*etcd_is_old=*/true});
 }
@@ -289,7 +293,7 @@ Task<Inheritance> InheritUnlessInDoubt(LogContext& context, Intent intent, AskPe
     // The nodes that have come may know more of its end.
     found = co_await Inherit(context, intent, std::move(ask_peers));
   }
-  co_await RequireSettingsAsLate(context, found.state.settings.version);
+  co_await RequireSettingsAsLate(context, found.state.settings);
   co_await StayClosedIfMarked(context, ancestors);
   co_await AwaitRecoveredStreams(context, ancestors);
   // An operator who accepts a loss gives up whatever went beyond.
