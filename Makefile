@@ -11,7 +11,7 @@ CXX_FILES = $(shell find src testkit tests/simulated bench cmake -name '*.cc' -o
 # The unit tests of code that parses, packs or holds buffers by hand.
 SANITIZED := base runtime erasure blocks stream state format commit execute sandbox resp
 
-.PHONY: all programs test sanitize demo lint format fuzz deb bundle clean
+.PHONY: all programs test sanitize demo lint format snapshot fuzz deb bundle clean
 .PHONY: build-packages test-packages lint-packages
 
 all: $(BUILD)/build.ninja | build-packages
@@ -43,6 +43,10 @@ lint: $(BUILD)/build.ninja | lint-packages
 
 format: | lint-packages
 	@clang-format-19 -i $(CXX_FILES)
+
+snapshot: $(BUILD)/build.ninja | test-packages
+	ninja -C $(BUILD) format_samples
+	$(PYTHON) -m testkit.snapshot $(BUILD)/format_samples
 
 fuzz: | test-packages
 	$(MAKE) BUILD=build-fuzz SANITIZE=address,undefined,fuzzer-no-link build-fuzz/build.ninja

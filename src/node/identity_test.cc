@@ -1,19 +1,11 @@
 #include "node/identity.h"
 
 #include "core/base/checksum.h"
-#include "testkit/fakes/test_bytes.h"
 #include "testkit/fakes/test_errors.h"
 #include "testkit/world/world.h"
 
 namespace harbor {
 namespace {
-
-TEST(Identity, GoldenBytes) {
-  sim::World world;
-  const std::shared_ptr<Disk> disk = world.tester().disk();
-  world.Run(SaveIdentity(disk, {ClusterId{4}, "n", 2}));
-  EXPECT_EQ(Hex(disk->Open("identity", false)->Read(0, kKiB)), "92a8019504a16e02c200cebc508ed0");
-}
 
 TEST(Identity, OfAnEarlierReleaseIsRead) {
   sim::World world;

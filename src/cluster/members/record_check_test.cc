@@ -13,11 +13,6 @@ Check CheckOf(const std::string& key, const Bytes& stored) {
   return OpenRecord({key, stored, 5}, 9).check;
 }
 
-TEST(RecordCheck, GoldenSeal) {
-  EXPECT_EQ(SealRecord("harbor/view/complete", PackMeta(WallMs{300})),
-            Bytes("\x02\xc1\xbf\x72\xf4\xc9\x01\xcd\x01\x2c", 10));
-}
-
 TEST(RecordCheck, AnyChangedByteOrCutIsDamageAndNeverAnOldRecord) {
   for (const Bytes& value : {Bytes(), PackMeta(Owner{NodeId{300}, Epoch{2}})}) {
     const Bytes sealed = SealRecord("key", value);

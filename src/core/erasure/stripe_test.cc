@@ -167,16 +167,5 @@ TEST(Stripe, ThreadsDecodeDifferentLossesAtOnce) {
   }
 }
 
-// Stored data depends on these bytes. The parity was also worked out without ISA-L.
-TEST(Stripe, GoldenBytes) {
-  const std::vector<Bytes> stored = EncodeStripe(kWide, kStripe, "abcdefghijklmnopqrst");
-  std::string parity;
-  for (size_t i = 10; i < 14; ++i) {
-    parity += Hex(stored[i].substr(kBlockHeaderBytes));
-  }
-  EXPECT_EQ(parity, "90a13682ebea6446");
-  EXPECT_EQ(Hex(stored[13].substr(0, kBlockHeaderBytes)), "271cf197010d0a047455a8573da0721c");
-}
-
 }  // namespace
 }  // namespace harbor

@@ -165,20 +165,5 @@ TEST(TableLayout, AnUnknownLayoutIsRefused) {
   EXPECT_THROW(TableLayout(kExtent, {6, 4}, Layout::kLayeredCells, 1), Error);
 }
 
-// Stored data depends on these bytes.
-TEST(TableLayout, GoldenBytes) {
-  const auto checksum = [](Layout kind) {
-    const Table table(kWide, kind, 200'000);
-    uint32_t all = 0;
-    for (const Bytes& copy : table.copies) {
-      all = table.layout.CopyChecksum(copy, all);
-    }
-    return all;
-  };
-  EXPECT_EQ(checksum(Layout::kPlainCells), 3031707950U);
-  EXPECT_EQ(checksum(Layout::kPiggybackedCells), 3073942223U);
-  EXPECT_EQ(checksum(Layout::kLayeredCells), 531671890U);
-}
-
 }  // namespace
 }  // namespace harbor

@@ -4,7 +4,6 @@
 #include <map>
 #include <random>
 
-#include "testkit/fakes/test_bytes.h"
 #include "testkit/fakes/test_support.h"
 
 namespace harbor {
@@ -63,47 +62,6 @@ TEST(Frames, MessagesSurviveAnyInterleavingAndAnyCuts) {
     }
   }
   EXPECT_TRUE(sent.empty());
-}
-
-// Other nodes depend on these bytes. If they must change, so must the version and docs/formats.md.
-TEST(Frames, GoldenBytes) {
-  FrameWriter writer;
-  EXPECT_EQ(Drain(writer), "HRBR\4\4");
-
-  writer.Push(Request(0x12, Priority::kRepair, "ab"));
-  EXPECT_EQ(Hex(Drain(writer)),
-            "0700000000000000000000000000000000000000"  // An envelope,
-            "0100000000000000020000000300000000000000"  // from
-            "0400000000000000050000000600000000000000"  // and to.
-            "0104000902000000020000001200000000000000" +
-                Hex("method.18ab"));
-
-  writer.Push(
-      {FrameKind::kFailure, Priority::kRead, Fault::kFenced, 0x13, "", "no", EnvelopeOf(0x12)});
-  writer.PushSignal(FrameKind::kPing);
-  writer.PushSignal(FrameKind::kPong);
-  EXPECT_EQ(Hex(Drain(writer)),
-            "0500000000000000000000000000000000000000"
-            "0600000000000000000000000000000000000000"
-            "0301050002000000020000001300000000000000" +
-                Hex("no"));
-
-  writer.Push(
-      {FrameKind::kReply, Priority::kCommit, {}, 0x14, "", Bytes(kKiB + 1, 'x'), EnvelopeOf(0x12)});
-  Bytes first;
-  writer.Fill(first, 1);
-  EXPECT_EQ(Hex(first), "0200000000040000010400001400000000000000" + Hex(Bytes(kKiB, 'x')));
-  EXPECT_EQ(Hex(Drain(writer)), "0400000001000000010400001400000000000000" + Hex("x"));
-}
-
-TEST(Frames, GoldenFaults) {
-  using enum Fault;
-  uint8_t number = 0;
-  for (const Fault fault :
-       {kInvalid, kNotFound, kUnreachable, kTimeout, kFenced, kCorrupt, kUnavailable, kNoSpace,
-        kNotOwner, kReadOnly, kUnknownOutcome, kRefused, kIo}) {
-    EXPECT_EQ(Raw(fault), ++number);
-  }
 }
 
 TEST(Frames, TheSidesNeedOneVersionInCommon) {

@@ -1,66 +1,15 @@
-// Stored data depends on these bytes. If one must change, so must its version and docs/formats.md.
+// What earlier releases stored is read, and what later ones might is refused.
 
 #include "core/base/checksum.h"
 #include "testkit/fakes/log_rig.h"
+#include "testkit/fakes/sample_edits.h"
 #include "testkit/fakes/test_errors.h"
 
 namespace harbor {
 namespace {
 
-Extent SampleExtent(uint64_t serial, StreamKind kind) {
-  const CopyId id{LogId{7}, Epoch{2}, serial, kind};
-  Extent extent{id, {1, 1}, {{NodeId{300}, id, Incarnation{5}}, {NodeId{9}, id, Incarnation{6}}}};
-  extent.length = 40;
-  extent.payload_bytes = 24;
-  extent.stripes = 1;
-  if (kind == StreamKind::kTable) {
-    extent.layout = Layout::kPlainCells;
-    extent.checksums = {0x01020304, 0x05060708};
-  }
-  return extent;
-}
-
-Segment SampleSegment() { return {SampleExtent(1, StreamKind::kLog).id, 11, 20, 100, 101}; }
-
-// Each part of an edit, in an order that is valid.
-std::vector<Edit> SampleEdits() {
-  const Extent table = SampleExtent(4, StreamKind::kTable);
-  const Holder rebuilt{NodeId{8}, {LogId{7}, Epoch{3}, 1, StreamKind::kTable}};
-  return {
-      {.settings = Settings{.version = 1, .name = "dr"},
-       .term = Term{1, TermId{33}, ClusterId{34}, 1, {ClusterId{35}}},
-       .origin = Origin{"p", {"h:1"}, {{"k"}}},
-       .start_after = Applied{10, 99},
-       .seed = Seed{false, ClusterId{35}, 1, "r", 12, TermId{33}}},
-      {.roll = Edit::Roll{SampleExtent(1, StreamKind::kLog), SampleSegment(),
-                          SampleExtent(2, StreamKind::kLog), SampleExtent(3, StreamKind::kLog)},
-       .write_file = Edit::WriteFile{.name = "a", .extents = {table}},
-       .checkpoint = Checkpoint{10, {12, 100}, 102}},
-      {.write_file = Edit::WriteFile{"m", "xy", true},
-       .move_file = Edit::MoveFile{"a", "b"},
-       .replace_holder = Edit::ReplaceHolder{table.id, 1, rebuilt},
-       .trim = Edit::Trim{1, 0, 10},
-       .rewind_to = 15},
-  };
-}
-
 Bytes InOneStripe(BytesView record, std::optional<Extent> self = {}) {
   return TakeDirectoryStripe(record, kMiB, std::move(self));
-}
-
-TEST(GoldenBytes, DirectoryEdits) {
-  EXPECT_EQ(
-      Hex(InOneStripe(Pack(SampleEdits()))),
-      "0193da018593dc0020dc00160100a2647292010200000100900000930000000090c0900093009093000000a0c092"
-      "9000029e012122019123000000009400000000c0c09500900000c200c0c0c0c0c0c093a17091a3683a319191a16b"
-      "920a6396c22301a1720c21c000c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0dc0020c0c0949a94070201029201"
-      "019293cd012c9407020102059309940702010206281801009000c29594070201020b1464659a9407020202920101"
-      "9293cd012c9407020202059309940702020206281801009000c29a94070203029201019293cd012c940702030205"
-      "9309940702030206281801009000c294a161a0c2919a94070204039201019293cd012c9407020403059309940702"
-      "0403062818010192ce01020304ce0506070800c2c0c0940a920c646680c0c0c0c0c000c0c0c0c0c0c0c0c0c0c0c0"
-      "c0c0c0c0c0c0c0c0dc0020c0c0c094a16da27879c39092a161a162939407020403019308940703010300c0940100"
-      "0ac0c0c0c00f00c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c2c0");
-  EXPECT_EQ(Hex(Pack(Edit::Narrow{SampleSegment().extent, 0b1101})), "9294070201020d");
 }
 
 Bytes FromHex(const std::string& text) {
@@ -71,7 +20,7 @@ Bytes FromHex(const std::string& text) {
   return bytes;
 }
 
-TEST(GoldenBytes, DirectoryEditsOfEarlierReleases) {
+TEST(EarlierReleases, DirectoryEdits) {
   const Stripe stripe{
       .payload = FromHex(
           "0193da0126939e9d0100a2647292010200000100900000930000000098012122019123000000c0c0c0c0"
@@ -86,7 +35,7 @@ TEST(GoldenBytes, DirectoryEditsOfEarlierReleases) {
   EXPECT_EQ(Pack(UnpackWhole<std::vector<Edit>>("edits", record)), Pack(SampleEdits()));
 }
 
-TEST(GoldenBytes, DirectoryEditsOfRelease3) {
+TEST(EarlierReleases, DirectoryEditsOfRelease3) {
   const Stripe stripe{
       .payload = FromHex(
           "0193da015d93dc001adc00110100a2647292010200000100900000930000000090c090009c0121220191"
@@ -102,22 +51,9 @@ TEST(GoldenBytes, DirectoryEditsOfRelease3) {
   EXPECT_EQ(Pack(UnpackWhole<std::vector<Edit>>("edits", record)), Pack(SampleEdits()));
 }
 
-TEST(GoldenBytes, DirectorySnapshot) {
-  DirectoryState state;
-  for (const Edit& edit : SampleEdits()) {
-    state.Apply(edit);
-  }
+TEST(EarlierReleases, DirectorySnapshot) {
+  const DirectoryState state = SampleState();
   const Bytes stripe = InOneStripe(PackSnapshot(state), SampleExtent(5, StreamKind::kDirectory));
-  EXPECT_EQ(
-      Hex(stripe),
-      "0193da01338802dc0020dc00160100a2647292010200000100900000930000000090c0900093009093000000a0c0"
-      "9290000291919e012122019123000000009400000000c0c09500900000c20093a17091a3683a319191a16b96c223"
-      "01a1720c21920a63919594070201020b1464659a94070202029201019293cd012c94070202020593099407020202"
-      "06281801009000c29a94070203029201019293cd012c9407020302059309940702030206281801009000c282a162"
-      "93a091940702040318a16d93a27879900291940a920c646683a16193a091940702040318a162c0a16dc00fc00094"
-      "9200000090909080c00000c0c0c0c0c0c0c092909092940000000090909490908093000000920000c003ac020908"
-      "070201020801010028180100020702040312010101281801000503010403020108070605c29a9407020501920101"
-      "9293cd012c9407020501059309940702050106281801009000c2");
   const std::vector<Stripe> stripes = {{0, 1, stripe}};
   EXPECT_EQ(PackSnapshot(ReplayDirectory(stripes).state), PackSnapshot(state));
   // As earlier releases wrote it.
@@ -133,36 +69,14 @@ TEST(GoldenBytes, DirectorySnapshot) {
             PackSnapshot(state));
 }
 
-TEST(GoldenBytes, LogStripe) {
-  Bytes effects;
-  AppendEffect(effects, {.kind = EffectKind::kPutString, .key = "k", .value = "v", .deadline = 9});
-  AppendEffect(effects, {.kind = EffectKind::kPutHash, .key = "h", .field_count = 1});
-  AppendEffect(effects, {.kind = EffectKind::kPutField, .key = "h", .field = "f", .value = "w"});
-  Bytes entries;
-  AppendEntry(entries, 300, effects);
-  const LogStripe stripe{{PlainChunk(ParseRun(21, entries))},
-                         LogStripe::Predecessor{SampleSegment(), 40, 24, 1, 0b101},
-                         0b11};
-  EXPECT_EQ(Hex(PackStripe(stripe)),
-            "019391961515cd012ccd012cc2b4ac021181016b0176090301680105016801660177959594070201020b"
-            "1464652818010503");
+TEST(EarlierReleases, Grant) {
+  EXPECT_EQ(Unpack<Grant>(FromHex("939203010991cd4e20")),
+            (Grant{{Epoch{3}, 1}, TermId{9}, {LogId{20000}}}));
 }
 
-TEST(GoldenBytes, GrantsAndMishaps) {
-  const Grant own{{Epoch{3}, 1}, TermId{}, {LogId{20000}}, {Epoch{5}}};
-  EXPECT_EQ(Hex(Pack(own)), "949203010091cd4e209105");
-  EXPECT_EQ(Hex(Pack(Mishaps{.lost_in = Epoch{6}, .doubted_in = Epoch{7}})), "920607");
-  // As earlier releases wrote it.
-  EXPECT_EQ(Unpack<Grant>(FromHex("939203010991cd4e20")), (Grant{own.id, TermId{9}, own.streams}));
-}
-
-TEST(GoldenBytes, Pointer) {
+TEST(EarlierReleases, Pointer) {
   const Pointer pointer{SampleExtent(5, StreamKind::kDirectory),
                         Pointer::Ends{{40, 0}, {50, 30, "z"}, {20, 0}}};
-  EXPECT_EQ(Hex(PackMeta(pointer)),
-            "01949a94070205019201019293cd012c9407020501059309940702050106281801009000c293942800c0"
-            "c294321ea17ac2941400c0c200c0");
-  // As earlier releases wrote it.
   const Bytes earlier = FromHex(
       "01939a94070205019201019293cd012c9407020501059309940702050106281801009000c293932800c0"
       "93321ea17a931400c000");

@@ -1,0 +1,1 @@
+"""A snapshot of all that Harbor stores or sends. See docs/formats.md."""
