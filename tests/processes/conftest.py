@@ -1,8 +1,7 @@
-import subprocess
-
 import pytest
 
 from harness import HARBOR, Pair, PortRange, Site
+from harness.sources import Servers
 
 
 def _pair_starter(tmp_path_factory):
@@ -65,18 +64,13 @@ def init_site(tmp_path):
 
 
 @pytest.fixture
-def start_redis(ports, tmp_path):
-    servers = []
+def start_redis(servers):
+    return lambda *settings: servers.start("redis", *settings)
 
-    def start(*settings):
-        port = ports.base + len(servers)
-        servers.append(subprocess.Popen(
-            ["redis-server", "--port", str(port), "--bind", "127.0.0.1", "--save", "",
-             "--dir", tmp_path, *settings], stdout=subprocess.PIPE, text=True))
-        assert any("Ready to accept" in line for line in servers[-1].stdout)
-        return f"127.0.0.1:{port}"
 
-    yield start
-    for server in servers:
-        server.kill()
-        server.communicate()
+@pytest.fixture
+def servers(tmp_path):
+    """Starts Redis and Valkey servers."""
+    started = Servers(tmp_path)
+    yield started
+    started.close()

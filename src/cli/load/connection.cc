@@ -15,9 +15,18 @@ std::shared_ptr<asio::ssl::context> TrustAuthority(const std::string& path) {
   auto tls = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_client);
   tls->set_verify_mode(asio::ssl::verify_peer);
   error_code error;
-  tls->load_verify_file(path, error);
+  path.empty() ? tls->set_default_verify_paths(error) : tls->load_verify_file(path, error);
   if (error) Fail(Fault::kInvalid, "{} is not a readable file of PEM certificates", path);
   return tls;
+}
+
+void ShowCertificate(asio::ssl::context& tls, const std::string& path,
+                     const std::string& key_path) {
+  error_code error;
+  tls.use_certificate_chain_file(path, error);
+  if (!error) tls.use_private_key_file(key_path, asio::ssl::context::pem, error);
+  if (error)
+    Fail(Fault::kInvalid, "{} and {} are not a PEM certificate and its key", path, key_path);
 }
 
 // Outlives the Connection until its operations have ended.
@@ -58,6 +67,8 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
 
  private:
   static constexpr size_t kReadBytes = 32 * kKiB;
+  // Only a server that has no following users refuses this.
+  static constexpr const char* kStayLocal = "HARBOR.LOCAL";
 
   // A completion handler that runs `step` on success, and otherwise fails the connection.
   template <class Step>
@@ -102,13 +113,18 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
 
   void Authenticate() {
     Read();
-    if (credentials_.password.empty()) return BecomeReady();
-    Command auth = {"AUTH", credentials_.password};
-    if (!credentials_.user.empty()) auth.insert(auth.begin() + 1, credentials_.user);
-    AppendCommand(sending_, auth);
-    // Or a following user would read the primary, and take that for a check of the standby.
-    AppendCommand(sending_, {"HARBOR.LOCAL"});
-    Write();
+    if (!credentials_.password.empty()) {
+      Command auth = {"AUTH", credentials_.password};
+      if (!credentials_.user.empty()) auth.insert(auth.begin() + 1, credentials_.user);
+      // Or a following user would read the primary, and take that for a check of the standby.
+      greetings_ = {auth, {kStayLocal}};
+    }
+    if (credentials_.database != 0)
+      greetings_.push_back({"SELECT", std::to_string(credentials_.database)});
+    for (const Command& greeting : greetings_) {
+      AppendCommand(sending_, greeting);
+    }
+    greetings_.empty() ? BecomeReady() : Write();
   }
 
   void BecomeReady() {
@@ -146,18 +162,21 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
     while (std::optional<Reply> reply = TakeReply(rest)) {
       replies_.push_back(std::move(*reply));
     }
-    if (replies_.size() < (ready ? 1 : 2)) return;
+    if (replies_.size() < (ready ? 1 : greetings_.size())) return;
     std::memmove(input_.data(), rest.data(), rest.size());
     filled_ = rest.size();
     if (ready) return handlers_.on_replies(replies_);
-    // Only a server that has no following users refuses the second.
-    if (replies_[0].IsError()) Fail(Fault::kRefused, "AUTH failed: {}", replies_[0].Describe());
+    for (size_t i = 0; i < greetings_.size(); ++i) {
+      if (!replies_[i].IsError() || greetings_[i][0] == kStayLocal) continue;
+      Fail(Fault::kRefused, "{} failed: {}", greetings_[i][0], replies_[i].Describe());
+    }
     BecomeReady();
   }
 
   const Credentials credentials_;
   const Handlers handlers_;
   std::string host_;
+  std::vector<Command> greetings_;
   tcp::resolver resolver_;
   tcp::socket tcp_;
   std::optional<asio::ssl::stream<tcp::socket&>> tls_;

@@ -20,10 +20,15 @@ struct Credentials {
   std::shared_ptr<boost::asio::ssl::context> tls;  // Null for plain TCP.
   std::string user;                                // Empty for the default user.
   std::string password;                            // Empty to send no AUTH.
+  uint32_t database = 0;
 };
 
-// Trusts servers whose certificates come from the authority in this file. Throws kInvalid.
+// Trusts servers whose certificates come from the authority in this file, or with no file from one
+// of the system's. Throws kInvalid.
 std::shared_ptr<boost::asio::ssl::context> TrustAuthority(const std::string& path);
+// For servers that ask their clients for one. Throws kInvalid.
+void ShowCertificate(boost::asio::ssl::context& tls, const std::string& path,
+                     const std::string& key_path);
 
 // A pipelined connection, used on the thread that runs its io_context. Handlers never run inside
 // a call to it, nor after it is destroyed, and they may destroy it.

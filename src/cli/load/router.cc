@@ -82,7 +82,10 @@ std::vector<SlotRange> Router::ReadMap(Client& client, const std::string& server
       Fail(Fault::kCorrupt, "{} sent the slot range {}", server, item.Describe());
     }
     const Reply& node = item.At(2);
-    const size_t owner = IndexOf(fmt::format("{}:{}", node.At(0).text, node.At(1).AsInteger()));
+    // A node that has met no other does not know its own host.
+    const Bytes& named = node.At(0).text;
+    const std::string host = named.empty() ? server.substr(0, server.rfind(':')) : named;
+    const size_t owner = IndexOf(fmt::format("{}:{}", host, node.At(1).AsInteger()));
     std::fill(owners_.begin() + range.first, owners_.begin() + range.end, owner);
     ranges.push_back(range);
   }

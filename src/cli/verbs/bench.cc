@@ -163,14 +163,6 @@ class Bench : public Verb {
         ->check(InRange<double>(0, 1e11));
   }
 
-  std::string Password() const {
-    if (password_file_.empty()) {
-      const char* password = std::getenv("HARBOR_PASSWORD");
-      return password ? password : "";
-    }
-    return ReadPassword(password_file_);
-  }
-
   load::Router Connect() {
     if (!config_.empty()) {
       const Config config = LoadConfig(config_);
@@ -184,7 +176,7 @@ class Bench : public Verb {
     return load::Router(servers_,
                         {.tls = authority_.empty() ? nullptr : load::TrustAuthority(authority_),
                          .user = user_,
-                         .password = Password()});
+                         .password = ClientPassword(password_file_)});
   }
 
   void ChooseWorkload() {

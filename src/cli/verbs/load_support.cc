@@ -5,6 +5,7 @@
 #include <random>
 
 #include "cli/verbs/progress.h"
+#include "cli/verbs/setup.h"
 
 namespace harbor {
 namespace {
@@ -28,6 +29,12 @@ std::vector<std::string> ClientAddresses(const Config& config) {
 
 std::string ClientAuthority(const Config& config) {
   return config.client_tls ? (config.tls_dir / "ca.crt").string() : "";
+}
+
+std::string ClientPassword(const std::string& file) {
+  if (!file.empty()) return ReadPassword(file);
+  const char* password = std::getenv("HARBOR_PASSWORD");
+  return password ? password : "";
 }
 
 void RunInterruptibly(const std::string& label, const std::string& things, load::Control& control,

@@ -10,6 +10,8 @@ namespace harbor {
 // The client ports of a cluster, and the authority to trust if they speak TLS.
 std::vector<std::string> ClientAddresses(const Config& config);
 std::string ClientAuthority(const Config& config);
+// The one in this file, or with no file $HARBOR_PASSWORD, or else none.
+std::string ClientPassword(const std::string& file);
 
 // Runs `work`, showing `control.done` as a count of `things`. The first SIGINT or SIGTERM sets
 // `control.stop`, and the second ends the process.

@@ -1,0 +1,1 @@
+harbor_layer(migrate USES operate load status system rocksdb)

@@ -1,0 +1,246 @@
+#include "cli/migrate/copier.h"
+
+#include <deque>
+
+namespace harbor::migrate {
+namespace {
+
+using Wanted = KeyPager::Wanted;
+
+// Keys are read side by side until they are expected to take this much.
+constexpr size_t kRoundBytes = 16 * kMiB;
+
+}  // namespace
+
+void Copier::Copy(std::vector<Bytes> keys, Occasion occasion) {
+  std::ranges::sort(keys);
+  keys.erase(std::ranges::unique(keys).begin(), keys.end());
+  ReadFirstParts(std::move(keys), Wanted::kAll, [&](std::vector<KeyPart> parts) {
+    for (const KeyPart& part : parts) {
+      if (!part.last) CopyLarge(part.key, occasion);
+    }
+    std::erase_if(parts, [](const KeyPart& part) { return !part.last; });
+    CopySmall(std::move(parts), occasion);
+  });
+}
+
+void Copier::CopyChangedStreams() {
+  std::vector<Bytes> streams;
+  for (const auto& [key, state] : stream_states_) {
+    streams.push_back(key);
+  }
+  std::vector<Bytes> changed;
+  ReadFirstParts(std::move(streams), Wanted::kNoMessages, [&](const std::vector<KeyPart>& parts) {
+    for (const KeyPart& part : parts) {
+      const auto now =
+          part.last ? KeyDigest().Add(part) : ReadDigest(part.key, Wanted::kNoMessages);
+      if (now && now->stream_state != stream_states_.at(part.key)) changed.push_back(part.key);
+    }
+  });
+  Copy(std::move(changed), Occasion::kChange);
+}
+
+void Copier::ReadFirstParts(std::vector<Bytes> keys, Wanted wanted,
+                            const std::function<void(std::vector<KeyPart>)>& take) {
+  std::vector<KeyPager> pagers;
+  pagers.reserve(keys.size());
+  std::vector<KeyPager*> open;
+  for (Bytes& key : keys) {
+    open.push_back(&pagers.emplace_back(context_.source, std::move(key), wanted));
+  }
+  std::vector<KeyPart> parts;
+  size_t part_bytes = 0;
+  while (!open.empty()) {
+    std::vector<Question> questions;
+    for (size_t bytes = 0; questions.size() < open.size() && bytes < kRoundBytes;) {
+      const KeyPager& pager = *open[questions.size()];
+      bytes += pager.expected_bytes();
+      questions.push_back(pager.Next());
+    }
+    std::vector<load::Reply> replies = Ask(questions);
+    for (size_t i = 0; i < replies.size(); ++i) {
+      open[i]->Hear(std::move(replies[i]));
+      if (open[i]->failure().empty() && !open[i]->has_part()) continue;
+      KeyPager done = std::move(*std::exchange(open[i], nullptr));
+      if (done.has_part()) {
+        part_bytes += parts.emplace_back(done.TakePart()).bytes();
+      } else {
+        context_.tally.AddFailure(done.key(), done.failure());
+      }
+    }
+    std::erase(open, nullptr);
+    if (open.empty() || part_bytes >= kRoundBytes) {
+      take(std::exchange(parts, {}));
+      part_bytes = 0;
+    }
+  }
+}
+
+std::optional<KeyPart> Copier::ReadNextPart(KeyPager& pager) {
+  while (pager.failure().empty()) {
+    if (pager.has_part()) return pager.TakePart();
+    const Question question = pager.Next();
+    pager.Hear(std::move(Ask({&question, 1})[0]));
+  }
+  context_.tally.AddFailure(pager.key(), pager.failure());
+  return std::nullopt;
+}
+
+std::optional<KeyDigest> Copier::ReadDigest(const Bytes& key, Wanted wanted) {
+  KeyPager pager(context_.source, key, wanted);
+  KeyDigest digest;
+  while (const std::optional<KeyPart> part = ReadNextPart(pager)) {
+    if (part->first) digest = {};
+    digest.Add(*part);
+    if (part->last) return digest;
+  }
+  return std::nullopt;
+}
+
+std::vector<load::Reply> Copier::Ask(std::span<const Question> questions) {
+  if (stop_.stop_requested()) Fail(Fault::kRefused, "the import has stopped");
+  return client_.Ask(questions);
+}
+
+std::vector<KeyFacts> Copier::FactsOf(const std::vector<Bytes>& keys) {
+  const KeyDigests found = context_.target.Digest(keys);
+  std::vector<KeyFacts> facts;
+  facts.reserve(keys.size());
+  for (const std::optional<Note>& note : context_.notes.Get(keys)) {
+    facts.push_back({.target = found.digests[facts.size()],
+                     .date_ms = found.date_ms,
+                     .note = note,
+                     .note_is_of_this_import = note && context_.notes.IsOfThisImport(*note),
+                     .may_replace = context_.may_replace});
+  }
+  return facts;
+}
+
+bool Copier::Settle(const Bytes& key, const KeyFacts& facts, Occasion occasion,
+                    std::vector<Notes::Change>& changes) {
+  const KeyDecision decision = Decide(facts);
+  if (decision == KeyDecision::kConflict) context_.tally.AddFailure(key, DescribeConflict(facts));
+  if (decision != KeyDecision::kSame) return decision == KeyDecision::kWrite;
+  if (facts.target.type == KeyType::kNone) {
+    if (facts.note) changes.emplace_back(key, std::nullopt);
+    return false;
+  }
+  // A comparison allows for clocks that differ a little, so it may miss a real change.
+  const bool may_have_changed =
+      occasion == Occasion::kChange || facts.source.type == KeyType::kNone;
+  if (may_have_changed && facts.source != facts.target && MayWrite(facts)) return true;
+  const uint64_t pass = context_.notes.pass();
+  changes.emplace_back(key, Note{pass, MayWrite(facts) ? pass : 0, {}, facts.target});
+  return false;
+}
+
+void Copier::Count(const Bytes& key, const KeyFacts& facts) {
+  if (facts.source.type != KeyType::kNone) ++context_.tally.read;
+  if (Decide(facts) == KeyDecision::kWrite) ++context_.tally.differing;
+  if (facts.source.type == KeyType::kStream) {
+    stream_states_[key] = facts.source.stream_state;
+  } else {
+    stream_states_.erase(key);
+  }
+}
+
+void Copier::CopySmall(std::vector<KeyPart> parts, Occasion occasion) {
+  std::vector<Bytes> keys(parts.size());
+  std::ranges::transform(parts, keys.begin(), &KeyPart::key);
+  std::vector<KeyFacts> facts = FactsOf(keys);
+  const uint64_t pass = context_.notes.pass();
+  std::vector<Notes::Change> changes;
+  std::vector<KeyWrite> writes;
+  std::vector<size_t> places;
+  for (size_t i = 0; i < parts.size(); ++i) {
+    facts[i].source.Add(parts[i]);
+    Count(keys[i], facts[i]);
+    if (!Settle(keys[i], facts[i], occasion, changes)) continue;
+    changes.emplace_back(keys[i], Note{pass, pass, facts[i].target, facts[i].source});
+    writes.push_back({std::move(parts[i]), facts[i].target});
+    places.push_back(i);
+  }
+  context_.notes.Put(changes);
+  if (writes.empty()) return;
+
+  const std::vector<KeyOutcome> outcomes = context_.target.Write(std::move(writes));
+  std::vector<Bytes> written;
+  std::vector<KeyDigest> digests;
+  for (size_t n = 0; n < places.size(); ++n) {
+    const size_t i = places[n];
+    if (!WasWritten(keys[i], outcomes[n]) || occasion == Occasion::kCopy) continue;
+    written.push_back(std::move(keys[i]));
+    digests.push_back(facts[i].source);
+  }
+  ReadBack(written, digests);
+}
+
+void Copier::CopyLarge(const Bytes& key, Occasion occasion) {
+  KeyFacts facts = FactsOf({key})[0];
+  const bool surely_differs = occasion == Occasion::kChange || facts.target.type == KeyType::kNone;
+  if (!surely_differs || !MayWrite(facts)) {
+    const std::optional<KeyDigest> digest = ReadDigest(key, Wanted::kAll);
+    if (!digest) return;
+    facts.source = *digest;
+    if (std::vector<Notes::Change> changes; !Settle(key, facts, occasion, changes)) {
+      context_.notes.Put(changes);
+      return Count(key, facts);
+    }
+  }
+  const std::optional<KeyDigest> written = WriteInParts(key, facts);
+  if (!written) return;
+  facts.source = *written;
+  Count(key, facts);
+  context_.tally.AddLargeCopy(key, written->elements);
+  if (occasion != Occasion::kCopy) ReadBack({key}, {&facts.source, 1});
+}
+
+std::optional<KeyDigest> Copier::WriteInParts(const Bytes& key, KeyFacts facts) {
+  const uint64_t pass = context_.notes.pass();
+  KeyPager pager(context_.source, key);
+  std::optional<KeyDigest> written;
+  while (std::optional<KeyPart> part = ReadNextPart(pager)) {
+    if (part->first && written) facts = FactsOf({key})[0];
+    const KeyDigest before = part->first || !written ? facts.target : *written;
+    written = facts.source = KeyDigest(part->first ? KeyDigest() : before).Add(*part);
+    if (!MayWrite(facts)) {
+      context_.tally.AddFailure(key, DescribeConflict(facts));
+      break;
+    }
+    const Notes::Change change(key, Note{pass, pass, before, *written, /*in_parts=*/true});
+    context_.notes.Put({&change, 1});
+    const bool is_last = part->last;
+    std::vector<KeyWrite> writes;
+    writes.push_back({std::move(*part), before});
+    if (!WasWritten(key, context_.target.Write(std::move(writes))[0])) break;
+    if (is_last) return written;
+  }
+  return std::nullopt;
+}
+
+bool Copier::WasWritten(const Bytes& key, const KeyOutcome& outcome) {
+  using enum KeyOutcome::Kind;
+  if (outcome.kind == kWritten) return true;
+  context_.tally.AddFailure(
+      key, outcome.kind == kInvalid ? outcome.reason : "a client of this cluster is writing it");
+  return false;
+}
+
+void Copier::ReadBack(const std::vector<Bytes>& keys, std::span<const KeyDigest> written) {
+  if (keys.empty()) return;
+  const KeyDigests found = context_.target.Digest(keys);
+  const uint64_t pass = context_.notes.pass();
+  std::vector<Notes::Change> changes;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    if (!IsSame(written[i], found.digests[i], found.date_ms)) {
+      context_.tally.AddFailure(keys[i], "it does not read back as it was written");
+    } else if (found.digests[i].type == KeyType::kNone) {
+      changes.emplace_back(keys[i], std::nullopt);
+    } else {
+      changes.emplace_back(keys[i], Note{pass, pass, {}, written[i]});
+    }
+  }
+  context_.notes.Put(changes);
+}
+
+}  // namespace harbor::migrate

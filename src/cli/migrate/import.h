@@ -1,0 +1,36 @@
+#pragma once
+
+// Copies a live source into a cluster. See docs/moving.md.
+//
+// Invariant: an import succeeds only if each of the source's keys, and each that the import ever
+// wrote, was read on both sides and found the same. If it follows, that was after the key's last
+// reported change, and no report was lost. A cutover ends with such a round on a source that
+// refuses writes, so it is exact however long the pause really lasted.
+
+#include "cli/migrate/notes.h"
+#include "cli/migrate/source.h"
+#include "cli/migrate/tally.h"
+#include "cli/migrate/target.h"
+
+namespace harbor::migrate {
+
+struct ImportOptions {
+  SourceOptions source;
+  bool follows = false;
+  bool may_replace = false;
+  Duration pause{};  // The longest for which a cutover may hold the source's writes.
+};
+
+// How an import and its operator hear of each other, on the import's thread.
+struct ImportConsole {
+  std::function<bool()> wants_cutover;
+  std::function<bool()> wants_stop;
+  std::function<void(const std::string&)> say;
+  std::function<void(const std::string&)> show_progress;
+};
+
+// Blocks, and throws unless it succeeds. `tally` then has any keys that could not be carried.
+void Import(ImportOptions options, Target& target, Notes& notes, Tally& tally,
+            const ImportConsole& console);
+
+}  // namespace harbor::migrate

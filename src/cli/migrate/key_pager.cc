@@ -1,0 +1,307 @@
+#include "cli/migrate/key_pager.h"
+
+#include <xxhash.h>
+
+#include <charconv>
+#include <cmath>
+
+#include "core/base/slots.h"
+
+namespace harbor::migrate {
+namespace {
+
+using load::Reply;
+
+constexpr size_t kShortStringBytes = 16 * kKiB;
+constexpr size_t kPageBytes = 512 * kKiB;
+constexpr size_t kMostPageElements = 4096;
+constexpr int kMostBeginnings = 30;
+
+MessageId IdOf(const Reply& reply) {
+  MessageId id;
+  const char* const end = reply.text.data() + reply.text.size();
+  const char* const dash = std::from_chars(reply.text.data(), end, id.ms).ptr;
+  if (dash == end || std::from_chars(dash + 1, end, id.sequence).ptr != end) {
+    Fail(Fault::kCorrupt, "the source sent {} in place of an id", reply.Describe());
+  }
+  return id;
+}
+
+Bytes ScoreOf(const Reply& reply) {
+  char* end = nullptr;
+  const double score = std::strtod(reply.text.c_str(), &end);
+  if (reply.text.empty() || *end != '\0' || std::isnan(score)) {
+    Fail(Fault::kCorrupt, "the source sent {} in place of a score", reply.Describe());
+  }
+  return EncodeScore(score);
+}
+
+// In an array of names and values.
+const Reply& Named(const Reply& pairs, BytesView name) {
+  for (size_t i = 0; i < pairs.items.size(); i += 2) {
+    if (pairs.items[i].text == name) return pairs.At(i + 1);
+  }
+  Fail(Fault::kCorrupt, "the source sent no {} in {}", name, pairs.Describe());
+}
+
+}  // namespace
+
+KeyPager::KeyPager(const Source& source, Bytes key, Wanted wanted)
+    : source_(&source), wanted_(wanted), slot_(SlotOf(key)), part_{.key = std::move(key)} {}
+
+bool KeyPager::has_part() const {
+  return failure_.empty() && (step_ == Step::kEnd || held_bytes_ >= KeyPart::kFullBytes);
+}
+
+KeyPart KeyPager::TakePart() {
+  auto end = part_.items.begin();
+  size_t bytes = 0;
+  while (end != part_.items.end() && bytes < KeyPart::kFullBytes) {
+    bytes += end++->BytesUnder(key());
+  }
+  if (step_ == Step::kEnd && end == part_.items.end()) return std::move(part_);
+  KeyPart part{key(), part_.type, std::exchange(part_.first, false), /*last=*/false, part_.before};
+  part.items.assign(std::move_iterator(part_.items.begin()), std::move_iterator(end));
+  part_.items.erase(part_.items.begin(), end);
+  part_.before += part.elements();
+  held_bytes_ -= bytes;
+  return part;
+}
+
+Question KeyPager::Next() const {
+  switch (step_) {
+    case Step::kType:
+      return {slot_, {"TYPE", key()}};
+    case Step::kShortString:
+      return {slot_, {"GETRANGE", key(), "0", std::to_string(kShortStringBytes)}};
+    case Step::kLength:
+      return {slot_, {"STRLEN", key()}};
+    case Step::kLongString:
+      return {slot_, {"GET", key()}};
+    case Step::kElements:
+      return NextElements();
+    case Step::kFieldDeadlines: {
+      load::Command words = {"HPEXPIRETIME", key(), "FIELDS",
+                             std::to_string(paging_->fields.size())};
+      words.insert(words.end(), paging_->fields.begin(), paging_->fields.end());
+      Bytes command;
+      load::AppendCommand(command, words);
+      return {slot_, std::move(command)};
+    }
+    case Step::kStreamState:
+      return {slot_, {"XINFO", "STREAM", key(), "FULL", "COUNT", "1"}};
+    case Step::kPending:
+      return {slot_,
+              {"XPENDING", key(), paging_->groups.back(), paging_->from.Text(), "+",
+               std::to_string(paging_->count)}};
+    default:
+      HARBOR_CHECK(step_ == Step::kDeadline);
+      return {slot_, {"PEXPIRETIME", key()}};
+  }
+}
+
+Question KeyPager::NextElements() const {
+  const std::string count = std::to_string(paging_->count);
+  if (part_.type == KeyType::kStream) {
+    return {slot_, {"XRANGE", key(), paging_->from.Text(), "+", "COUNT", count}};
+  }
+  if (part_.type == KeyType::kList) {
+    const uint64_t first = paging_->elements;
+    return {slot_,
+            {"LRANGE", key(), std::to_string(first), std::to_string(first + paging_->count - 1)}};
+  }
+  const BytesView scan = part_.type == KeyType::kHash  ? "HSCAN"
+                         : part_.type == KeyType::kSet ? "SSCAN"
+                                                       : "ZSCAN";
+  return {slot_, {scan, key(), paging_->cursor, "COUNT", count}};
+}
+
+void KeyPager::Hear(Reply reply) {
+  if (reply.IsError()) return HearError(reply);
+  if (step_ == Step::kType) return HearType(reply.text);
+  if (step_ == Step::kDeadline) return HearDeadline(reply.AsInteger());
+  if (step_ == Step::kStreamState) return HearStreamState(reply);
+  if (part_.type == KeyType::kString) return HearString(std::move(reply));
+  if (step_ == Step::kFieldDeadlines) {
+    const auto expires = [](const Reply& date) { return date.AsInteger() >= 0; };
+    if (std::ranges::any_of(reply.items, expires))
+      failure_ = "a field has a deadline of its own, which Harbor cannot keep";
+    step_ = paging_->cursor == "0" ? Step::kDeadline : Step::kElements;
+    return;
+  }
+
+  const size_t held_before = held_bytes_;
+  if (step_ == Step::kPending) {
+    HearPending(reply);
+  } else if (part_.type == KeyType::kList || part_.type == KeyType::kStream) {
+    HearRange(reply);
+  } else {
+    HearScan(reply);
+  }
+  // Nothing tells the size of elements beforehand, so pages start small.
+  const size_t bytes_each = (held_bytes_ - held_before) / paging_->count + 1;
+  paging_->count = std::min({8 * paging_->count, kPageBytes / bytes_each + 1, kMostPageElements});
+  next_bytes_ = bytes_each * paging_->count;
+}
+
+void KeyPager::HearError(const Reply& reply) {
+  for (const BytesView start : {"WRONGTYPE", "NOGROUP", "ERR no such key", "ERR invalid cursor"}) {
+    if (reply.text.starts_with(start)) return BeginAgain();
+  }
+  if (reply.text.starts_with("ERR reply would exceed") && paging_ && paging_->count > 1) {
+    paging_->count = 1;
+  } else {
+    failure_ = "the source answered " + reply.Describe();
+  }
+}
+
+void KeyPager::HearType(BytesView name) {
+  using enum KeyType;
+  constexpr std::array kTypes = {kNone, kString, kHash, kList, kSet, kSortedSet, kStream};
+  const auto* const type = std::ranges::find(kTypes, name, TypeName);
+  if (type == kTypes.end()) {
+    failure_ = fmt::format("its type {:?} is a module's", name);
+    return;
+  }
+  part_.type = *type;
+  step_ = *type == kNone ? Step::kEnd : *type == kString ? Step::kShortString : Step::kElements;
+  if (*type == kStream && wanted_ == Wanted::kNoMessages) step_ = Step::kStreamState;
+  if (IsCollection(*type)) paging_ = std::make_unique<Paging>();
+}
+
+void KeyPager::HearString(Reply reply) {
+  if (reply.Is(Reply::Kind::kNil)) return BeginAgain();
+  if (step_ == Step::kLength) {
+    next_bytes_ = reply.AsInteger();
+    FailIfOversized(next_bytes_);
+    step_ = Step::kLongString;
+  } else if (step_ == Step::kShortString &&
+             (reply.text.empty() || reply.text.size() > kShortStringBytes)) {
+    step_ = Step::kLength;  // The range of a missing key is empty too.
+  } else {
+    part_.value = std::move(reply.text);
+    step_ = Step::kDeadline;
+  }
+}
+
+void KeyPager::HearScan(const Reply& reply) {
+  const Reply& page = reply.At(1);
+  paging_->cursor = reply.At(0).text;
+  paging_->fields.clear();
+  for (size_t i = 0; i < page.items.size(); ++i) {
+    const Bytes& name = page.items[i].text;
+    if (part_.type == KeyType::kSet) {
+      AddOnce(MemberKind::kSetMember, name, {});
+    } else if (part_.type == KeyType::kSortedSet) {
+      AddOnce(MemberKind::kScore, name, ScoreOf(page.At(++i)));
+    } else {
+      AddOnce(MemberKind::kField, name, page.At(++i).text);
+      if (source_->has_field_deadlines()) paging_->fields.push_back(name);
+    }
+  }
+  if (paging_->cursor == "0") step_ = Step::kDeadline;
+  if (!paging_->fields.empty()) step_ = Step::kFieldDeadlines;
+}
+
+void KeyPager::HearRange(const Reply& reply) {
+  bool has_ended = reply.items.size() < paging_->count;
+  for (const Reply& element : reply.items) {
+    if (part_.type == KeyType::kList) {
+      Add(MemberKind::kElement, {}, element.text);
+      continue;
+    }
+    std::vector<BytesView> words;
+    for (const Reply& word : element.At(1).items) {
+      words.push_back(word.text);
+    }
+    const MessageId id = IdOf(element.At(0));
+    Add(MemberKind::kMessage, id.Encode(), EncodeMessage(words));
+    paging_->from = id.Next().value_or(id);
+    has_ended = has_ended || id == MessageId::Last();
+  }
+  if (has_ended) step_ = part_.type == KeyType::kList ? Step::kDeadline : Step::kStreamState;
+}
+
+void KeyPager::HearStreamState(const Reply& reply) {
+  const StreamSummary summary{
+      .last = IdOf(Named(reply, "last-generated-id")),
+      .last_deleted = IdOf(Named(reply, "max-deleted-entry-id")),
+      .added = static_cast<uint64_t>(Named(reply, "entries-added").AsInteger())};
+  const bool was_made_again =
+      summary.last < paging_->from.Previous() || summary.added < paging_->elements;
+  if (was_made_again) return BeginAgain();
+  part_.value = summary.Encode();
+  for (const Reply& group : Named(reply, "groups").items) {
+    const Bytes& name = Named(group, "name").text;
+    GroupState state{IdOf(Named(group, "last-delivered-id"))};
+    if (const Reply& read = Named(group, "entries-read"); !read.Is(Reply::Kind::kNil))
+      state.read = read.AsInteger();
+    Add(MemberKind::kGroup, name, state.Encode());
+    for (const Reply& consumer : Named(group, "consumers").items) {
+      const WallMs seen_ms = Named(consumer, "seen-time").AsInteger() - source_->SkewOf(key());
+      AddOnce(MemberKind::kConsumer, GroupPrefix(name) + Named(consumer, "name").text,
+              ConsumerState{seen_ms}.Encode());
+    }
+    if (Named(group, "pel-count").AsInteger() > 0) paging_->groups.push_back(name);
+  }
+  paging_->from = {};
+  step_ = paging_->groups.empty() ? Step::kDeadline : Step::kPending;
+}
+
+// Each is an id, a consumer, the time since the delivery, and the number of deliveries.
+void KeyPager::HearPending(const Reply& reply) {
+  const Bytes prefix = GroupPrefix(paging_->groups.back());
+  std::optional<MessageId> next;
+  for (const Reply& pending : reply.items) {
+    const MessageId id = IdOf(pending.At(0));
+    const Delivery delivery{pending.At(1).text, source_->TargetDate() - pending.At(2).AsInteger(),
+                            static_cast<uint64_t>(pending.At(3).AsInteger())};
+    AddOnce(MemberKind::kConsumer, prefix + delivery.consumer,
+            ConsumerState{delivery.at_ms}.Encode());
+    Add(MemberKind::kPending, prefix + id.Encode(), delivery.Encode());
+    next = id.Next();
+  }
+  if (reply.items.size() < paging_->count) next.reset();
+  paging_->from = next.value_or(MessageId());
+  if (!next) paging_->groups.pop_back();
+  if (paging_->groups.empty()) step_ = Step::kDeadline;
+}
+
+void KeyPager::HearDeadline(int64_t date_ms) {
+  constexpr int64_t kMissing = -2;
+  const bool is_empty = paging_ && paging_->elements == 0 && part_.type != KeyType::kStream;
+  if (date_ms == kMissing || is_empty) return BeginAgain();
+  step_ = Step::kEnd;
+  if (date_ms < 0) return;
+  WallMs ours_ms = 0;
+  if (__builtin_sub_overflow(date_ms, source_->SkewOf(key()), &ours_ms)) ours_ms = date_ms;
+  part_.expires_ms = std::max<WallMs>(ours_ms, 1);
+}
+
+// The target knows the finer limits, but could not even be sent such a value.
+void KeyPager::FailIfOversized(size_t bytes) {
+  if (bytes <= kMaxValueBytes) return;
+  failure_ = fmt::format("a value of {} bytes is over the limit of {}", bytes, kMaxValueBytes);
+}
+
+void KeyPager::Add(MemberKind kind, Bytes name, Bytes value) {
+  FailIfOversized(std::max(name.size(), value.size()));
+  const KeyItem& item = part_.items.emplace_back(kind, std::move(name), std::move(value));
+  held_bytes_ += item.BytesUnder(key());
+  paging_->elements += item.is_element();
+}
+
+void KeyPager::AddOnce(MemberKind kind, const Bytes& name, Bytes value) {
+  const XXH128_hash_t hash = XXH3_128bits(name.data(), name.size());
+  if (paging_->seen.insert(NameHash(hash.high64) << 64 | NameHash(hash.low64)).second)
+    Add(kind, name, std::move(value));
+}
+
+void KeyPager::BeginAgain() {
+  const int beginnings = beginnings_ + 1;
+  *this = KeyPager(*source_, key(), wanted_);
+  beginnings_ = beginnings;
+  if (beginnings_ > kMostBeginnings) failure_ = "it was deleted each time that it was read";
+}
+
+}  // namespace harbor::migrate

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <bitset>
+#include <unordered_set>
+
+#include "cli/migrate/source_client.h"
+#include "log/collections/whole_key.h"
+
+namespace harbor::migrate {
+
+// Reads one key of a source as parts, with ordinary commands, one at a time. It does no I/O. If the
+// key changes meanwhile, the parts are well formed but may mix its states, or begin again with a
+// first one. Dates are put on the target's clock.
+class KeyPager {
+ public:
+  enum class Wanted : uint8_t { kAll, kNoMessages };
+
+  KeyPager(const Source& source, Bytes key, Wanted wanted = Wanted::kAll);
+
+  const Bytes& key() const { return part_.key; }
+  // Why the key cannot be carried, if that is so. Nothing more may then be asked.
+  const std::string& failure() const { return failure_; }
+  bool has_part() const;
+  KeyPart TakePart();
+
+  // These are for a pager that has neither a failure nor a part.
+  Question Next() const;
+  void Hear(load::Reply reply);
+  // About how many bytes it will hold after the next reply.
+  size_t expected_bytes() const { return held_bytes_ + next_bytes_; }
+
+ private:
+  enum class Step : uint8_t {
+    kType,
+    kShortString,
+    kLength,
+    kLongString,
+    kElements,
+    kFieldDeadlines,
+    kStreamState,
+    kPending,
+    kDeadline,
+    kEnd,
+  };
+  using NameHash = std::bitset<128>;
+
+  // What only a collection needs.
+  struct Paging {
+    Bytes cursor = "0";
+    size_t count = 16;  // To ask for.
+    uint64_t elements = 0;
+    std::unordered_set<NameHash> seen;  // A scan may repeat names.
+    load::Command fields;               // Of a hash's last page.
+    MessageId from;
+    std::vector<Bytes> groups;  // Whose pending messages are yet to be read.
+  };
+
+  Question NextElements() const;
+  void HearError(const load::Reply& reply);
+  void HearType(BytesView name);
+  void HearString(load::Reply reply);
+  void HearScan(const load::Reply& reply);
+  void HearRange(const load::Reply& reply);
+  void HearStreamState(const load::Reply& reply);
+  void HearPending(const load::Reply& reply);
+  void HearDeadline(int64_t date_ms);
+  void FailIfOversized(size_t bytes);
+  void Add(MemberKind kind, Bytes name, Bytes value);
+  void AddOnce(MemberKind kind, const Bytes& name, Bytes value);
+  void BeginAgain();
+
+  const Source* source_;
+  Wanted wanted_;
+  uint32_t slot_;
+  Step step_ = Step::kType;
+  int beginnings_ = 1;
+  KeyPart part_;  // It may hold more than one part takes.
+  size_t held_bytes_ = 0;
+  size_t next_bytes_ = 4 * kKiB;
+  std::unique_ptr<Paging> paging_;
+  std::string failure_;
+};
+
+}  // namespace harbor::migrate

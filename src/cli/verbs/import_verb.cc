@@ -1,0 +1,159 @@
+#include <unistd.h>
+
+#include <csignal>
+
+#include "cli/migrate/import.h"
+#include "cli/migrate/source_url.h"
+#include "cli/verbs/admin.h"
+#include "cli/verbs/load_support.h"
+#include "cli/verbs/verb.h"
+#include "front/config/units.h"
+
+namespace harbor {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::atomic<bool> wants_stop = false;
+std::atomic<bool> wants_cutover = false;
+
+void OnSignal(int number) {
+  (number == SIGUSR1 ? wants_cutover : wants_stop) = true;
+  if (number != SIGUSR1) std::signal(number, SIG_DFL);
+}
+
+// On a terminal, progress is one line that changes. Elsewhere it is a line now and then.
+class Printer {
+ public:
+  void Say(const std::string& text) {
+    progress_.emplace("import");
+    fmt::print("{}\n", text);
+    std::fflush(stdout);
+  }
+
+  void ShowProgress(const std::string& text) {
+    const bool is_terminal = isatty(STDERR_FILENO) == 1;
+    if (load::Now() - shown_at_ < (is_terminal ? 100ms : 5s)) return;
+    shown_at_ = load::Now();
+    is_terminal ? progress_.emplace("import").Show(text) : fmt::print(stderr, "import: {}\n", text);
+  }
+
+ private:
+  std::optional<Progress> progress_;
+  Instant shown_at_ = load::Now();
+};
+
+class ImportVerb : public Verb {
+ public:
+  void Declare(CLI::App& app) override {
+    AddConfigOption(app, path_);
+    app.add_option("--from", from_, "redis://[USER@]HOST[:PORT][/DATABASE], or rediss:// for TLS")
+        ->required();
+    app.add_flag("--follow", follow_,
+                 "Then keep up with the source's changes, until Ctrl-C; SIGUSR1 cuts over");
+    app.add_flag(
+        "--cutover", cutover_,
+        "Once caught up, pause the source's writes, copy the last, and leave it refusing writes");
+    app.add_option("--pause", pause_, "The longest pause of a cutover")->capture_default_str();
+    app.add_flag("--replace", replace_,
+                 "Overwrite this cluster's keys of the same names, and delete those of an earlier "
+                 "import that the source no longer has");
+    app.add_option("--password-file", password_file_,
+                   "Its first line is the source's password; else $HARBOR_PASSWORD");
+    app.add_option("--tls-ca", authority_,
+                   "Trust the authority in this PEM file, and not the system's");
+    CLI::Option* certificate =
+        app.add_option("--tls-cert", certificate_, "Show the source this certificate");
+    certificate->needs(
+        app.add_option("--tls-key", key_, "That certificate's key")->needs(certificate));
+    app.add_option("--notes", notes_,
+                   "The folder for notes of what was written; by default NAME-imports, beside the "
+                   "cluster's file");
+  }
+
+  int Run() override {
+    const migrate::SourceUrl url = migrate::ParseSourceUrl(from_);
+    const migrate::ImportOptions options{
+        .source = {{url.address}, CredentialsFor(url), url.database.has_value()},
+        .follows = follow_ || cutover_,
+        .may_replace = replace_,
+        .pause = ParseDuration(pause_)};
+    if (options.pause < 1ms || options.pause > 1h)
+      Fail(Fault::kInvalid, "--pause must be from 1ms to 1h");
+    Admin admin(path_);
+    admin.Run(admin.site().RefreshToChange());
+    if (admin.view().settings.role.shown() != Role::kPrimary) {
+      Fail(Fault::kRefused, "{} is not the primary, so it takes no writes", admin.config().name());
+    }
+    const fs::path folder = MakeNotesFolder(admin, url);
+    migrate::Notes notes(folder);
+    migrate::Target target(admin.site());
+    migrate::Tally tally;
+
+    wants_cutover = cutover_;
+    for (const int number : {SIGINT, SIGTERM, SIGUSR1}) {
+      std::signal(number, OnSignal);
+    }
+    Result<> outcome = admin.Run(Try(Blocking([&] {
+      Printer printer;
+      migrate::Import(options, target, notes, tally,
+                      {.wants_cutover = [&] { return options.follows && wants_cutover; },
+                       .wants_stop = [] { return wants_stop.load(); },
+                       .say = std::bind_front(&Printer::Say, &printer),
+                       .show_progress = std::bind_front(&Printer::ShowProgress, &printer)});
+    })));
+    for (const auto& [key, reason] : tally.failures()) {
+      fmt::print(stderr, "key {}: {}\n", migrate::Quoted(key), reason);
+    }
+    *outcome;
+    return kExitSuccess;
+  }
+
+ private:
+  load::Credentials CredentialsFor(const migrate::SourceUrl& url) const {
+    load::Credentials credentials{.user = url.user,
+                                  .password = ClientPassword(password_file_),
+                                  .database = url.database.value_or(0)};
+    if (!url.user.empty() && credentials.password.empty()) {
+      Fail(Fault::kInvalid, "a user needs a password, from --password-file or HARBOR_PASSWORD");
+    }
+    if (!url.tls && !(authority_.empty() && certificate_.empty())) {
+      Fail(Fault::kInvalid, "for TLS, --from must start with rediss://");
+    }
+    if (url.tls) credentials.tls = load::TrustAuthority(authority_);
+    if (!certificate_.empty()) load::ShowCertificate(*credentials.tls, certificate_, key_);
+    return credentials;
+  }
+
+  // Notes of another source or cluster would have the import delete keys that are not its own.
+  fs::path MakeNotesFolder(const Admin& admin, const migrate::SourceUrl& url) const {
+    const Config& config = admin.config();
+    const fs::path parent = notes_.empty()
+                                ? config.path.parent_path() / (config.name() + "-imports")
+                                : fs::path(notes_);
+    const fs::path folder =
+        parent / fmt::format("{}-{}-{:016x}", url.address, url.database.value_or(0),
+                             Raw(admin.view().settings.id));
+    std::error_code error;
+    fs::create_directories(folder, error);
+    if (!error) fs::permissions(folder, fs::perms::owner_all, error);
+    if (error)
+      Fail(Fault::kIo, "cannot make {}: {}; name another folder with --notes", folder.string(),
+           error.message());
+    return folder;
+  }
+
+  std::string path_, from_, password_file_, authority_, certificate_, key_, notes_;
+  std::string pause_ = "800ms";
+  bool follow_ = false;
+  bool cutover_ = false;
+  bool replace_ = false;
+};
+
+const RegisterVerb<ImportVerb> kImport(
+    {.name = "import",
+     .summary = "Copy a live Redis, Valkey or Harbor into this cluster, and compare every key",
+     .example = "harbor import -c demo/primary.toml --from redis://127.0.0.1:6379 --cutover"});
+
+}  // namespace
+}  // namespace harbor
