@@ -1,6 +1,7 @@
 """What every host knows beforehand: who is who, the load, and the schedule of faults."""
 
 import json
+import re
 import tomllib
 from dataclasses import asdict, dataclass
 from functools import cached_property
@@ -68,8 +69,10 @@ class Plan:
             "primary": ["--role=primary", "--peer", self.file("dr")]}
         for site, role in roles.items():
             run(self.harbor, "init", "-c", self.file(site), *role, "--secure", "--nodes",
-                nodes[site], "--data-dir", self.folder / "data", *options,
-                "--hosts", *self.hosts_of(site))
+                nodes[site], *options, "--hosts", *self.hosts_of(site))
+            # A relative path follows the file to each host's own folder.
+            self.file(site).write_text(re.sub(r"(?m)^data_dir = .*", 'data_dir = "data"',
+                                              self.file(site).read_text()))
         self.write(self.folder / "plan.json")
 
     @property

@@ -83,6 +83,7 @@ def fleet(tmp_path, ports):
 
 
 def test_hosts_play_one_schedule_and_the_report_merges_it(fleet, tmp_path):
+    assert (tmp_path / "data0" / "data" / "primary-0").is_dir()
     list(map(finish, fleet("fill")))
     list(map(finish, fleet("run")))
     list(map(finish, fleet("check")))
