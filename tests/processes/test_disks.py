@@ -23,6 +23,8 @@ def test_init_and_nodes_add_make_a_node_for_each_disk(tmp_path):
     disks = [f"/mnt/d{i}" for i in range(12)]
     done = init(config, [f"m{i}.invalid/rack{i % 2}" for i in range(4)], "--disks", *disks)
     assert "48 nodes" in done.stdout and "warning" not in done.stderr
+    # Or `nodes add` would look for these hosts, to record itself.
+    (tmp_path / "p-tls/admin.crt").unlink()
     harbor("nodes", "add", "-c", config, "--hosts", "m4.invalid", "--disks", *disks)
     harbor("nodes", "add", "-c", config, "--hosts", "m1.invalid", "--disks", "/mnt/d12")
     harbor("nodes", "add", "-c", config, "--hosts", "m1.invalid")

@@ -108,5 +108,6 @@ def test_the_command_changes_no_cluster_that_an_earlier_release_last_ran(archive
     for verb in (["nodes", "drain", node], ["nodes", "drain", node, "--cancel"],
                  ["peer", "remove", "primary"]):
         assert site.run(*verb, expect=1).stderr
-        assert etcd_of(site).records() == before
+        assert before == {key: value for key, value in etcd_of(site).records().items()
+                          if not key.startswith("harbor/audit/")}
     assert "earlier release" in site.run("peer", "pause", "primary", expect=1).stderr

@@ -1,5 +1,6 @@
 #include "cli/verbs/admin.h"
 
+#include "cli/verbs/audited_run.h"
 #include "cluster/etcd/etcd_store.h"
 #include "core/system/host_names.h"
 #include "core/system/tls_network.h"
@@ -30,6 +31,7 @@ Admin::Admin(const std::string& config_path)
   std::ranges::transform(config_.etcd, std::back_inserter(hosts), &EtcdMember::host);
   std::ranges::transform(config_.nodes, std::back_inserter(hosts), &NodeConfig::host);
   Run(HostNames::Of(MainLoop()).Learn(std::move(hosts)));
+  AuditedRun::Include(config_);
 }
 
 Admin::~Admin() = default;

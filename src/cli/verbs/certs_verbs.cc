@@ -9,7 +9,9 @@ class CertsIssue : public Verb {
  public:
   void Declare(CLI::App& app) override {
     AddConfigOption(app, path_);
-    app.add_option("names", names_, "Nodes or etcd members; by default all, and the operator");
+    app.add_option("names", names_, "Nodes or etcd members; by default all, and the operators");
+    app.add_option("--operator", operator_, "Issue one that names this operator in the audit trail")
+        ->type_name("NAME");
     app.add_option("--days", days_, "How long they are valid")
         ->check(InRange(1, 3650))
         ->capture_default_str();
@@ -17,18 +19,24 @@ class CertsIssue : public Verb {
 
   int Run() override {
     const Config config = LoadConfig(path_);
-    if (names_.empty()) IssueAllCertificates(config, days_);
+    if (operator_) IssueOperatorCertificate(config, *operator_, days_);
+    if (names_.empty() && !operator_) IssueAllCertificates(config, days_);
     for (const std::string& name : names_) {
       IssueMemberCertificate(config, name, days_);
     }
     fmt::print("Wrote new keys and certificates in {}. Processes use them once copied in place.\n",
                config.tls_dir.string());
+    if (operator_) {
+      fmt::print("The command uses operators/{0}.crt and its key if HARBOR_OPERATOR={0} is set.\n",
+                 *operator_);
+    }
     return kExitSuccess;
   }
 
  private:
   std::string path_;
   std::vector<std::string> names_;
+  std::optional<std::string> operator_;
   int days_ = kCertificateDays;
 };
 

@@ -42,6 +42,14 @@ CLI::App& AddCommand(CLI::App& app, std::map<std::string, CLI::App*>& groups,
   return *group->add_subcommand(word, help.summary);
 }
 
+Invocation InvocationOf(const CLI::App& command, std::vector<std::string> words) {
+  const CLI::Option* config = command.get_option_no_throw("--config");
+  const CLI::Option* dry_run = command.get_option_no_throw("--dry-run");
+  return {.words = std::move(words),
+          .config_path = config != nullptr ? config->as<std::string>() : "",
+          .is_dry_run = dry_run != nullptr && !dry_run->empty() && dry_run->as<bool>()};
+}
+
 int Main(int argc, char** argv) {
   CLI::App app("Harbor keeps an erasure-coded copy of a cluster current over a slow link.",
                "harbor");
@@ -67,7 +75,8 @@ int Main(int argc, char** argv) {
     return app.exit(error) == 0 ? kExitSuccess : kExitUsage;
   }
   for (size_t i = 0; i < commands.size(); ++i) {
-    if (commands[i]->parsed()) return RunVerb(KnownVerbs()[i]);
+    if (commands[i]->parsed())
+      return RunVerb(KnownVerbs()[i], InvocationOf(*commands[i], {argv + 1, argv + argc}));
   }
   fmt::print(stderr, "{}", app.help());
   return kExitUsage;

@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "cli/verbs/admin.h"
+#include "cli/verbs/audited_run.h"
 
 namespace harbor {
 namespace {
@@ -21,16 +22,24 @@ std::string CheckUnsigned(const std::string& text) {
              : text + " is negative or too large";
 }
 
-int RunOrPrintError(const KnownVerb& known) {
+Result<int> RunOrCatch(Verb& verb) {
   try {
-    return known.verb->Run();
+    return verb.Run();
   } catch (const Error& error) {
-    fmt::print(stderr, "harbor {}: {}\n", known.help.name, error.what());
-    return error.fault() == Fault::kInvalid ? kExitUsage : kExitFailure;
+    return error;
   } catch (const std::system_error& error) {
-    fmt::print(stderr, "harbor {}: {}\n", known.help.name, error.what());
-    return kExitFailure;
+    return Error(Fault::kIo, error.what());
   }
+}
+
+int RunAndRecord(const KnownVerb& known, const Invocation& invocation) {
+  std::optional<AuditedRun> audited;
+  if (IsAudited(known.help.name, invocation)) audited.emplace(invocation);
+  Result<int> outcome = RunOrCatch(*known.verb);
+  if (!outcome.ok()) fmt::print(stderr, "harbor {}: {}\n", known.help.name, outcome.error().what());
+  if (audited) audited->End(outcome);
+  if (outcome.ok()) return *outcome;
+  return outcome.Is(Fault::kInvalid) ? kExitUsage : kExitFailure;
 }
 
 }  // namespace
@@ -40,8 +49,8 @@ std::vector<KnownVerb>& KnownVerbs() {
   return verbs;
 }
 
-int RunVerb(const KnownVerb& known) {
-  const int exit_code = RunOrPrintError(known);
+int RunVerb(const KnownVerb& known, const Invocation& invocation) {
+  const int exit_code = RunAndRecord(known, invocation);
   EndMainLoop();
   return exit_code;
 }

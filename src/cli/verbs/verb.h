@@ -39,9 +39,16 @@ struct KnownVerb {
   std::unique_ptr<Verb> verb;
 };
 
+// What the command line says, whichever verb it names.
+struct Invocation {
+  std::vector<std::string> words;  // After the program's name.
+  std::string config_path;         // Empty if there is no `-c`.
+  bool is_dry_run = false;
+};
+
 std::vector<KnownVerb>& KnownVerbs();
 // Returns the exit code, once the work that the verb left to the loop's threads has ended.
-int RunVerb(const KnownVerb& known);
+int RunVerb(const KnownVerb& known, const Invocation& invocation = {});
 
 template <class T>
 struct RegisterVerb {

@@ -5,6 +5,7 @@
 #include <openssl/x509v3.h>
 
 #include <algorithm>
+#include <array>
 
 #include "core/base/error.h"
 #include "core/system/openssl.h"
@@ -147,6 +148,17 @@ void IssueCertificate(const KeyPairFiles& authority, const CertificateRequest& r
   std::ranges::transform(request.hosts, std::back_inserter(names), AlternativeName);
   if (!names.empty()) extend(NID_subject_alt_name, fmt::format("{}", fmt::join(names, ",")));
   SignAndWrite(pair, signer.certificate.get(), signer.key.get(), out);
+}
+
+CertificateHolder HolderOf(const std::filesystem::path& certificate) {
+  const std::vector<CertificatePtr> chain = ReadCertificates(certificate);
+  std::array<char, kLongestCommonName + 1> name{};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(chain.at(0).get()), NID_commonName, name.data(),
+                            name.size());
+  const ASN1_INTEGER* serial = X509_get0_serialNumber(chain[0].get());
+  const uint8_t* digits = ASN1_STRING_get0_data(serial);
+  return {name.data(),
+          fmt::format("{:02X}", fmt::join(digits, digits + ASN1_STRING_length(serial), ""))};
 }
 
 }  // namespace harbor

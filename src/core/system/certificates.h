@@ -36,4 +36,11 @@ void CreateAuthority(const std::string& cluster, const KeyPairFiles& out);
 void IssueCertificate(const KeyPairFiles& authority, const CertificateRequest& request,
                       const KeyPairFiles& out);
 
+struct CertificateHolder {
+  std::string name;
+  std::string serial;  // In hex, as `openssl x509 -serial` prints it.
+};
+
+CertificateHolder HolderOf(const std::filesystem::path& certificate);
+
 }  // namespace harbor

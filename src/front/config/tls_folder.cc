@@ -8,6 +8,7 @@
 #include "core/system/certificates.h"
 #include "core/system/openssl.h"
 #include "core/system/posix_disk.h"
+#include "front/config/units.h"
 
 namespace harbor {
 namespace {
@@ -39,9 +40,23 @@ bool HaveSameCertificates(const fs::path& one, const fs::path& other) {
   return PemOf(ReadCertificates(one)) == PemOf(ReadCertificates(other));
 }
 
+std::vector<std::string> CertificatesIn(const fs::path& folder) {
+  std::vector<std::string> names;
+  if (!fs::exists(folder)) return names;
+  for (const auto& file : fs::directory_iterator(folder)) {
+    if (file.path().extension() == ".crt") names.push_back(file.path().stem());
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
 }  // namespace
 
-TlsFiles AdminTlsFiles(const Config& config) { return TlsFilesAt(config, "admin"); }
+TlsFiles AdminTlsFiles(const Config& config) {
+  const char* name = std::getenv("HARBOR_OPERATOR");
+  const bool is_named = name != nullptr && *name != '\0';
+  return TlsFilesAt(config, is_named ? "operators/" + ParseName(name) : "admin");
+}
 
 TlsFiles MemberTlsFiles(const Config& config, const std::string& name) {
   return TlsFilesAt(config, "members/" + name);
@@ -68,6 +83,12 @@ void IssueAdminCertificate(const Config& config, int days) {
                    PairAt(config, "admin"));
 }
 
+void IssueOperatorCertificate(const Config& config, const std::string& name, int days) {
+  IssueCertificate(PairAt(config, "ca"),
+                   {.use = CertificateUse::kAdmin, .name = name, .days = days},
+                   PairAt(config, "operators/" + ParseName(name)));
+}
+
 void IssueMemberCertificate(const Config& config, const std::string& name, int days) {
   const bool is_etcd = std::ranges::count(config.etcd, name, &EtcdMember::name) > 0;
   CertificateRequest request{.use = is_etcd ? CertificateUse::kEtcd : CertificateUse::kNode,
@@ -79,6 +100,9 @@ void IssueMemberCertificate(const Config& config, const std::string& name, int d
 
 void IssueAllCertificates(const Config& config, int days) {
   IssueAdminCertificate(config, days);
+  for (const std::string& name : CertificatesIn(config.tls_dir / "operators")) {
+    IssueOperatorCertificate(config, name, days);
+  }
   for (const EtcdMember& member : config.etcd) {
     IssueMemberCertificate(config, member.name, days);
   }
@@ -106,14 +130,7 @@ void TrustEachOther(const Config& one, const Config& other) {
 }
 
 std::vector<std::string> TrustedClusters(const Config& config) {
-  const std::filesystem::path folder = AdminTlsFiles(config).peers_folder;
-  std::vector<std::string> names;
-  if (!std::filesystem::exists(folder)) return names;
-  for (const auto& file : std::filesystem::directory_iterator(folder)) {
-    if (file.path().extension() == ".crt") names.push_back(file.path().stem());
-  }
-  std::ranges::sort(names);
-  return names;
+  return CertificatesIn(config.tls_dir / "peers");
 }
 
 void ExportForHost(const Config& config, const std::string& host, const fs::path& folder) {

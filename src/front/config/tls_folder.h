@@ -1,16 +1,18 @@
 #pragma once
 
 // A cluster's TLS folder:
-//   ca.crt, ca.key          its authority; only the operator needs the key
-//   admin.crt, admin.key    for the harbor command
-//   members/NAME.crt, .key  for one node or etcd member
-//   peers/CLUSTER.crt       the authorities of the clusters that it ships to or takes batches from
+//   ca.crt, ca.key            its authority; only the operator needs the key
+//   admin.crt, admin.key      for the harbor command
+//   operators/NAME.crt, .key  the same, for one named operator
+//   members/NAME.crt, .key    for one node or etcd member
+//   peers/CLUSTER.crt         the authorities of the clusters that it ships to or from
 
 #include "core/system/tls_credentials.h"
 #include "front/config/config.h"
 
 namespace harbor {
 
+// Those of the operator whom HARBOR_OPERATOR names, if that is set.
 TlsFiles AdminTlsFiles(const Config& config);
 TlsFiles MemberTlsFiles(const Config& config, const std::string& name);
 
@@ -22,9 +24,10 @@ bool HasClusterAuthority(const Config& config);
 void RemoveClusterAuthority(const Config& config);
 // These make a new key each time, and replace any earlier one.
 void IssueAdminCertificate(const Config& config, int days = kCertificateDays);
+void IssueOperatorCertificate(const Config& config, const std::string& name, int days);
 void IssueMemberCertificate(const Config& config, const std::string& name,
                             int days = kCertificateDays);
-// For the operator, and every node and etcd member.
+// For the command, and every named operator, node and etcd member.
 void IssueAllCertificates(const Config& config, int days = kCertificateDays);
 
 // Lets the cluster `peer`, whose authority is in the file `authority`, ship to and from this one.

@@ -22,6 +22,7 @@
 #include "front/server/user_watch.h"
 #include "front/web/server.h"
 #include "log/rocks/rocks_engine.h"
+#include "node/audit_keeper.h"
 #include "node/core.h"
 #include "node/peer_catch_up.h"
 #include "storage/blocks/local_cache.h"
@@ -121,6 +122,7 @@ class NodeProcess {
         {network_, disk_, etcd_, engines_, ProcessCpuTime, backlog, MeasureCpuSpeed,
          TakeMeanCoreWait, TimeQueued, [] { return CpuQuota(); }},
         OptionsFor(config_, node_, limits_, cache_));
+    scope_.Spawn(KeepAuditTrail(core_->cluster(), disk_));
     ServePeerCatchUp(core_->server(), core_->logs());
     RespOptions client_options = ClientOptionsFor(config_, limits_);
     client_options.await_peer = std::bind_front(AwaitPeerCatchUp, std::ref(core_->cluster()));
