@@ -5,6 +5,7 @@
 #include "cli/migrate/import.h"
 #include "cli/migrate/source_url.h"
 #include "cli/verbs/admin.h"
+#include "cli/verbs/interrupts.h"
 #include "cli/verbs/load_support.h"
 #include "cli/verbs/verb.h"
 #include "front/config/units.h"
@@ -14,13 +15,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::atomic<bool> wants_stop = false;
 std::atomic<bool> wants_cutover = false;
-
-void OnSignal(int number) {
-  (number == SIGUSR1 ? wants_cutover : wants_stop) = true;
-  if (number != SIGUSR1) std::signal(number, SIG_DFL);
-}
 
 // On a terminal, progress is one line that changes. Elsewhere it is a line now and then.
 class Printer {
@@ -91,14 +86,13 @@ class ImportVerb : public Verb {
     migrate::Tally tally;
 
     wants_cutover = cutover_;
-    for (const int number : {SIGINT, SIGTERM, SIGUSR1}) {
-      std::signal(number, OnSignal);
-    }
+    CatchInterrupts();
+    std::signal(SIGUSR1, [](int) { wants_cutover = true; });
     Result<> outcome = admin.Run(Try(Blocking([&] {
       Printer printer;
       migrate::Import(options, target, notes, tally,
                       {.wants_cutover = [&] { return options.follows && wants_cutover; },
-                       .wants_stop = [] { return wants_stop.load(); },
+                       .wants_stop = WasInterrupted,
                        .say = std::bind_front(&Printer::Say, &printer),
                        .show_progress = std::bind_front(&Printer::ShowProgress, &printer)});
     })));

@@ -1,23 +1,13 @@
 #include "cli/verbs/load_support.h"
 
-#include <csignal>
 #include <future>
 #include <random>
 
+#include "cli/verbs/interrupts.h"
 #include "cli/verbs/progress.h"
 #include "cli/verbs/setup.h"
 
 namespace harbor {
-namespace {
-
-std::atomic<bool> interrupted = false;
-
-void OnSignal(int number) {
-  interrupted = true;
-  std::signal(number, SIG_DFL);
-}
-
-}  // namespace
 
 std::vector<std::string> ClientAddresses(const Config& config) {
   std::vector<std::string> addresses;
@@ -39,13 +29,12 @@ std::string ClientPassword(const std::string& file) {
 
 void RunInterruptibly(const std::string& label, const std::string& things, load::Control& control,
                       const std::function<void()>& work) {
-  std::signal(SIGINT, OnSignal);
-  std::signal(SIGTERM, OnSignal);
+  CatchInterrupts();
   Progress progress(label);
   std::future<void> running = std::async(std::launch::async, work);
   const Instant start = load::Now();
   while (running.wait_for(50ms) == std::future_status::timeout) {
-    if (interrupted) control.stop = true;
+    if (WasInterrupted()) control.stop = true;
     progress.Show(
         fmt::format("{} s, {} {}", (load::Now() - start) / 1s, control.done.load(), things));
   }

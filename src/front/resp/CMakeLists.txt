@@ -1,1 +1,1 @@
-harbor_layer(resp USES collections members sandbox state system OpenSSL::SSL Boost::boost TEST_USES world)
+harbor_layer(resp USES collections rdb members sandbox state system OpenSSL::SSL Boost::boost TEST_USES world)

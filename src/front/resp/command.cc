@@ -25,6 +25,7 @@ Commands BuildTable() {
                                                           {"stream", PendingCommands()},
                                                           {"stream", StreamInfoCommands()},
                                                           {"generic", KeyCommands()},
+                                                          {"generic", DumpCommands()},
                                                           {"generic", ScanCommands()},
                                                           {"transactions", MultiCommands()},
                                                           {"scripting", ScriptCommands()},

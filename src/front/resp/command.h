@@ -163,6 +163,7 @@ Commands GroupCommands();
 Commands PendingCommands();
 Commands StreamInfoCommands();
 Commands KeyCommands();
+Commands DumpCommands();
 Commands ScanCommands();
 Commands MultiCommands();
 Commands ScriptCommands();

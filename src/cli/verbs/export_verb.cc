@@ -1,0 +1,100 @@
+#include "cli/operate/frozen_branch.h"
+#include "cli/operate/key_source.h"
+#include "cli/verbs/admin.h"
+#include "cli/verbs/interrupts.h"
+#include "cli/verbs/past_time.h"
+#include "cli/verbs/verb.h"
+#include "front/rdb/file_writer.h"
+#include "front/status/words.h"
+
+namespace harbor {
+namespace {
+
+constexpr size_t kLogsAtOnce = 16;
+
+class ExportVerb : public Verb {
+ public:
+  void Declare(CLI::App& app) override {
+    AddConfigOption(app, path_);
+    app.add_option("--rdb", rdb_path_, "The file to make")->required();
+    app.add_option("--at", at_, "A time such as 2027-01-08T14:05:00Z, or an age such as 10m");
+    app.add_option("--prefix", filter_.prefixes, "Only keys that start with this; repeatable");
+    app.add_option("--listpacks", listpacks_,
+                   "The form of streams that the server needs, if the export asks: old or new")
+        ->check(CLI::IsMember({"old", "new"}).description(""));
+  }
+
+  int Run() override {
+    const PastTime time = at_ ? ParsePastTime(*at_) : PastTime{};
+    Admin admin(path_);
+    admin.Run(admin.Refresh());
+    using enum rdb::ListpackForm;
+    rdb::FileWriter file(rdb_path_, listpacks_.empty()    ? kEither
+                                    : listpacks_ == "old" ? kOld
+                                                          : kNew);
+    CatchInterrupts();
+    const PastMoment moment = admin.Run(FindPastMoment(admin.site(), time));
+    admin.Run(Write(admin.site(), moment, file));
+    file.Finish();
+    fmt::print("{} has {} of {} as of {}, in {}.\n", rdb_path_,
+               CountText(file.keys(), "key", "keys"), admin.config().name(),
+               TimeText(moment.date_ms), SizeText(file.size()));
+    if (!moment.is_one_moment) {
+      fmt::print(stderr, "No entries are arriving, so the file has each log to its own end.\n");
+    }
+    return kExitSuccess;
+  }
+
+ private:
+  Task<> Write(Site& site, PastMoment moment, rdb::FileWriter& file) {
+    Progress progress("export");
+    BranchOrder order{"export", std::move(moment)};
+    order.progress = [&](uint64_t left) { progress.Show(CountText(left) + " entries to replay"); };
+    const auto use = [&](Branch branch) {
+      return WriteLogs(site, std::move(branch), file, progress);
+    };
+    co_await WithFrozenBranch(site, std::move(order), use);
+  }
+
+  // The first failure ends all logs' work, since it may have left a key unfinished.
+  Task<> WriteLogs(Site& site, Branch branch, rdb::FileWriter& file, Progress& progress) {
+    Gather<> running;
+    for (uint32_t log = 0; log < site.settings().logs || running.pending() > 0;) {
+      for (; log < site.settings().logs && running.pending() < kLogsAtOnce; ++log) {
+        running.Add(log,
+                    WriteLog(KeySource(site, branch.LogFor(LogId{log}), filter_), file, progress));
+      }
+      if (auto finished = co_await running.Next()) *finished->result;
+    }
+  }
+
+  Task<> WriteLog(KeySource source, rdb::FileWriter& file, Progress& progress) {
+    for (std::vector<HeldPart> page; !(page = co_await source.Next()).empty();) {
+      if (WasInterrupted()) Fail(Fault::kRefused, "stopped before the end, so no file was made");
+      while (page[0].part.first && file.is_within_key()) {
+        co_await key_ended_.Wait();
+      }
+      for (const HeldPart& held : page) {
+        file.Add(held.part);
+      }
+      if (!file.is_within_key()) key_ended_.Notify();
+      progress.Show(
+          fmt::format("{}, {}", CountText(file.keys(), "key", "keys"), SizeText(file.size())));
+    }
+  }
+
+  std::string path_;
+  std::string rdb_path_;
+  std::string listpacks_;
+  std::optional<std::string> at_;
+  Filter filter_;
+  Signal key_ended_;
+};
+
+const RegisterVerb<ExportVerb> kExport(
+    {.name = "export",
+     .summary = "Write one moment of this cluster as a file that Redis and Valkey load",
+     .example = "harbor export -c demo/dr.toml --rdb dump.rdb"});
+
+}  // namespace
+}  // namespace harbor

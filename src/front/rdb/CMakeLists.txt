@@ -1,0 +1,1 @@
+harbor_layer(rdb USES collections)
