@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""The main job: mirror payments, lose a site and four disks, check every write, and promote."""
+"""The main job: mirror payments, drill, undo a bad deploy, lose a site, check, and promote."""
 
 import argparse
 import json
@@ -9,13 +9,17 @@ import subprocess
 import sys
 import tempfile
 import time
+from datetime import datetime, timezone
 from pathlib import Path
+
+from redis.cluster import RedisCluster
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from testkit.launcher.cluster import Json, Program
 from testkit.launcher.local_pair import LocalPair
 
+BALANCES = 200
 LOST_DR_NODES = 4
 REQUIRED_RATE = 20_000
 
@@ -96,8 +100,30 @@ class Demo:
         self.pair.harbor("verify", "-c", self.primary, "--peer", "dr")
         note("dropped          and DR still equals the primary")
 
+    def undo(self) -> None:
+        step(f"4. Undoing a bad deploy, which zeroes {BALANCES} balances")
+        balances = {f"balance:{number}": b"%d" % (100 + number) for number in range(BALANCES)}
+        host, port = self.pair.processes("primary", "node")[0]["client"].split(":")
+        client: RedisCluster[bytes] = RedisCluster(host, int(port))
+        client.mset_nonatomic(balances)
+        # A date is good to a tenth of a second.
+        time.sleep(0.3)
+        good = datetime.now(timezone.utc).isoformat()
+        time.sleep(0.3)
+        client.mset_nonatomic(dict.fromkeys(balances, 0))
+
+        began = time.monotonic()
+        report = self.report("restore", "-c", self.primary, "--from", "dr", "--at", good,
+                             "--prefix", "balance:", "--yes")
+        note(f"restored         {report['restored']} keys from DR's history "
+             f"in {time.monotonic() - began:.1f} s")
+        if {key: client.get(key) for key in balances} != balances:
+            raise RuntimeError("a balance was not restored")
+        client.close()
+        note("checked          every balance is as it was")
+
     def disaster(self) -> None:
-        step(f"4. Under the same load, losing the whole primary and {LOST_DR_NODES} DR disks")
+        step(f"5. Under the same load, losing the whole primary and {LOST_DR_NODES} DR disks")
         owners = {log["owner"] for log in self.report("status", "-c", self.dr)["logs"]}
         # The nodes that own the logs are the worst ones to lose.
         lost = sorted(self.pair.names("dr"), key=lambda name: name not in owners)[:LOST_DR_NODES]
@@ -126,13 +152,13 @@ class Demo:
         return sum(check["writes_checked"] for check in checks)
 
     def check(self) -> int:
-        step("5. Reading back from DR every write at or below a watermark")
+        step("6. Reading back from DR every write at or below a watermark")
         writes = self.writes_in_dr()
         note(f"checked          {writes:,} writes: none missing, none wrong")
         return writes
 
     def promote(self) -> None:
-        step("6. Promoting DR, and writing to it")
+        step("7. Promoting DR, and writing to it")
         began = time.monotonic()
         self.pair.harbor("promote", "-c", self.dr, "--yes")
         note(f"promoted         in {time.monotonic() - began:.1f} s")
@@ -146,6 +172,7 @@ class Demo:
         self.start(base_port)
         rate = self.mirror()
         self.drill()
+        self.undo()
         self.disaster()
         writes = self.check()
         self.promote()

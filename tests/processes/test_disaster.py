@@ -103,6 +103,8 @@ def test_consistent_promotion_goes_back_to_the_stuck_log(pair):
     assert '"certain":false' not in export.read_text()
     pair.assert_holds("dr", {**before, **dict.fromkeys(running)})
     write(pair, "dr", "after")
+    pair.run("dr", "replay", export, "--yes")
+    pair.assert_holds("dr", dict.fromkeys(running, b"1"))
 
 
 def wrote_through(address, key):

@@ -2,18 +2,9 @@
 
 import json
 import os
-import time
-from datetime import datetime, timezone
+from datetime import datetime
 
-from harness.waiting import wait_until
-
-
-def mark():
-    """A date that is clear of the writes on both sides."""
-    time.sleep(0.3)
-    date = datetime.now(timezone.utc).isoformat()
-    time.sleep(0.3)
-    return date
+from harness.waiting import mark, wait_until
 
 
 def test_a_standby_gives_past_values_through_trims_failures_and_a_promotion(start_pair):

@@ -1,12 +1,8 @@
 """Runs the commands of docs/runbook.md, with the events that its comments name."""
 
 import json
-import re
-import shlex
 
-from harness import ROOT
-
-STEPS = re.compile(r"<!-- test: (?P<event>[a-z ]+) -->|```sh\n(?P<commands>.*?)```", re.S)
+from harness.manual import commands_of
 
 
 def test_the_runbook_works_as_written(pair, tmp_path):
@@ -37,13 +33,9 @@ def test_the_runbook_works_as_written(pair, tmp_path):
     expected.update(write("primary", "first"))
     pair.wait_mirrored()
     verbs = []
-    for step in STEPS.finditer((ROOT / "docs/runbook.md").read_text()):
-        if step["event"]:
-            happen(step["event"])
-            continue
-        for line in step["commands"].splitlines():
-            verbs.append(shlex.split(line)[1])
-            pair.harbor(*shlex.split(line)[1:], cwd=tmp_path)
+    for command in commands_of("runbook.md", happen):
+        verbs.append(command[0])
+        pair.harbor(*command, cwd=tmp_path)
 
     assert {"promote", "rejoin", "switchover", "verify", "recover"} <= set(verbs)
     pair.wait_mirrored()

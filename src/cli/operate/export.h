@@ -31,7 +31,8 @@ class Export {
   // The log's writer has trimmed the entries from `first` to `last`. Its rows stand for them, and
   // one that another cluster exported may have been undone by the rest.
   virtual void NoteTrimmed(LogId /*log*/, Position /*first*/, Position /*last*/) {}
-  // Kept with the log's certain rows, since nothing else tells it once the log has been dropped.
+  // Kept with the log's entries and certain rows, since nothing else tells it once the log has been
+  // dropped.
   virtual void NoteFork(LogId /*log*/, Fork /*fork*/) {}
   // The keys of the log's rows that earlier runs left certain, by their fork.
   virtual std::map<Fork, std::set<Bytes>> EarlierKeys(LogId /*log*/) { return {}; }

@@ -326,7 +326,10 @@ Task<uint64_t> GoBackToOneMoment(RoleChange& change, const Promotion& plan, Expo
     kept.push_back(log.kept);
   }
   co_await change.CommitCut({plan.cut_ms, plan.complete_ms, kept});
-  co_await change.site().DescribeLogs();
+  const std::vector<LogDescription> logs = co_await change.site().DescribeLogs();
+  for (uint32_t log = 0; log < logs.size(); ++log) {
+    out.NoteFork(LogId{log}, {kept[log], logs[log].history.IdAt(kept[log])});
+  }
   const uint64_t exported = co_await ExportWritesAfter(change, kept, out);
   co_await DropEntriesAfter(change, std::move(kept));
   co_return exported;

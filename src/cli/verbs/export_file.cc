@@ -44,6 +44,8 @@ Bytes KeyOf(const nlohmann::ordered_json& effect) {
 // The term is text, since many readers of JSON round large numbers.
 std::string TextOf(Fork fork) { return fmt::format("{}:{:x}", fork.position, Raw(fork.term)); }
 
+}  // namespace
+
 std::optional<Fork> ForkOf(const nlohmann::ordered_json& line) {
   if (!line.contains("fork")) return std::nullopt;
   std::istringstream text(line.at("fork").get<std::string>());
@@ -53,8 +55,6 @@ std::optional<Fork> ForkOf(const nlohmann::ordered_json& line) {
   text >> position >> colon >> std::hex >> term;
   return Fork{position, TermId{term}};
 }
-
-}  // namespace
 
 ExportFile::ExportFile(std::filesystem::path path) : path_(std::filesystem::absolute(path)) {
   if (std::filesystem::exists(path_) && !std::filesystem::is_regular_file(path_)) {
@@ -193,6 +193,7 @@ void ExportFile::Add(LogId log, Position position, const Entry& entry) {
     line["rest"] = true;
   }
   if (copies_.contains(log)) line["certain"] = false;
+  if (forks_.contains(log)) line["fork"] = TextOf(forks_.at(log));
   Write(line);
 }
 

@@ -10,6 +10,9 @@
 
 namespace harbor {
 
+// The fork that a line of an export names.
+std::optional<Fork> ForkOf(const nlohmann::ordered_json& line);
+
 // Dropped entries and rows as JSON Lines. An existing file loses none, and gets none twice,
 // so that a second run keeps what the first has exported and already dropped. A row in it stops
 // being certain if the second run doubts it, or another cluster's lines tell of a later value.

@@ -171,11 +171,15 @@ bool IsSameWrite(const ExportedEffects& lost, bool rows, const ExportedEffects& 
                                  traits.member != MemberKind::kElement;
     if (match ? *match.mapped() != expected : !may_be_left_out) return false;
   }
-  // A header is also written when only its summary changes, which an export does not show.
-  const auto is_header = [](const auto& row) {
-    return row.second->IsHeader() && !IsDelete(row.second->kind);
+  const auto may_be_added = [rows](const auto& row) {
+    const EffectKind kind = row.second->kind;
+    // Rows delete a stream's members by name.
+    if (kind == EffectKind::kDeleteMembers) return rows;
+    // These are also written when only a count or a bound changes that an export does not show.
+    return (row.second->IsHeader() && !IsDelete(kind)) || kind == EffectKind::kPutGroup ||
+           kind == EffectKind::kPutConsumer;
   };
-  return std::ranges::all_of(unmatched, is_header) && KeysOf(lost) == KeysOf(found);
+  return std::ranges::all_of(unmatched, may_be_added) && KeysOf(lost) == KeysOf(found);
 }
 
 }  // namespace harbor

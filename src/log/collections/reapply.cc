@@ -94,7 +94,7 @@ void MoveGroup(const MessageStream& stream, ConsumerGroup& group, MessageId to) 
 }
 
 // An entry has a delivery before its consumer, and rows have a consumer before its group.
-void ChangeGroup(MessageStream& stream, const ExportedEffect& effect, const LogTime& time) {
+void ChangeGroup(MessageStream& stream, const ExportedEffect& effect, Transaction& data) {
   std::optional<ConsumerGroup> group = ConsumerGroup::Find(stream, effect.name);
   if (!group && IsDelete(effect.kind)) return;
   if (!group) {
@@ -102,7 +102,7 @@ void ChangeGroup(MessageStream& stream, const ExportedEffect& effect, const LogT
     if (effect.kind == kPutGroup) group->SetPlace(effect.id, std::nullopt);
   }
   if (effect.kind == kDeleteGroup) return group->Destroy();
-  const WallMs time_ms = effect.date_ms + time.ahead_of_date_ms;
+  const WallMs time_ms = effect.date_ms + data.time().ahead_of_date_ms;
   if (effect.kind == kPutGroup) {
     MoveGroup(stream, *group, effect.id);
   } else if (effect.kind == kPutConsumer) {
@@ -116,14 +116,22 @@ void ChangeGroup(MessageStream& stream, const ExportedEffect& effect, const LogT
     group->DeletePending(effect.id, old->consumer);
   }
   group->Save();
+  // Their rows may have changed only in a count that no export shows. A later replay looks for
+  // them.
+  if (effect.kind == kPutGroup || effect.kind == kPutConsumer) {
+    const Bytes name =
+        effect.kind == kPutGroup ? effect.name : GroupPrefix(effect.name) + effect.consumer;
+    const Bytes row = data.GetMember(effect.key, TraitsOf(effect.kind).member, name).value();
+    data.ChangeMembers({effect.kind, effect.key, name, row});
+  }
 }
 
-void Change(MessageStream& stream, const ExportedEffect& effect, const LogTime& time) {
+void Change(MessageStream& stream, const ExportedEffect& effect, Transaction& data) {
   if (effect.kind == kDeleteMessage) {
     const bool is_trim = effect.id == stream.state().first;
     is_trim ? void(stream.Trim(1, std::nullopt)) : void(stream.Delete(effect.id));
   } else if (effect.kind != kPutMessage) {
-    ChangeGroup(stream, effect, time);
+    ChangeGroup(stream, effect, data);
   } else if (effect.id > stream.state().last) {
     stream.Add(effect.id, DecodeMessage(effect.value));
   } else {
@@ -131,15 +139,15 @@ void Change(MessageStream& stream, const ExportedEffect& effect, const LogTime& 
   }
 }
 
-void Change(PlacedList& list, const ExportedEffect& effect, const LogTime& /*time*/) {
+void Change(PlacedList& list, const ExportedEffect& effect, Transaction& /*data*/) {
   list.Apply(effect);
 }
 
-void Change(MemberSet& set, const ExportedEffect& effect, const LogTime& /*time*/) {
+void Change(MemberSet& set, const ExportedEffect& effect, Transaction& /*data*/) {
   IsDelete(effect.kind) ? set.Remove(effect.name) : set.Add(effect.name);
 }
 
-void Change(SortedSet& set, const ExportedEffect& effect, const LogTime& /*time*/) {
+void Change(SortedSet& set, const ExportedEffect& effect, Transaction& /*data*/) {
   const std::optional<double> old = set.ScoreOf(effect.name);
   if (effect.kind == kPutScore) return set.Set(effect.name, old, DecodeScore(effect.value));
   if (old) set.Remove(effect.name, *old);
@@ -213,7 +221,7 @@ class Reapplier {
   void ChangeAll(const Transaction::Key& found, Effects effects) {
     Kind collection(data_, effects.front().key, found);
     for (const ExportedEffect& effect : effects) {
-      Change(collection, effect, data_.time());
+      Change(collection, effect, data_);
     }
     collection.Save();
   }

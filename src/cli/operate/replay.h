@@ -1,0 +1,51 @@
+#pragma once
+
+// Makes the writes of an export again, on the primary that lacks them.
+//
+// Invariants:
+// 1. A write is made whole or not at all, and each key gets its writes in their order.
+// 2. It is made only if the export is certain of it, all earlier writes to its keys are there, and
+//    nothing else has written those keys since the fork.
+//
+// The primary's own log shows which writes an earlier run has made.
+
+#include "cli/operate/site.h"
+#include "log/collections/exported_effect.h"
+
+namespace harbor {
+
+// An exported entry, or all of one key's exported rows.
+struct LostWrite {
+  enum class Fate : uint8_t {
+    kPlanned,
+    kApplied,
+    kPresent,  // The primary has had the same write since the fork.
+    // The others are withheld.
+    kUncertain,
+    kConflict,
+    kUnchecked,  // The primary cannot tell what it has written since the fork.
+    kUnfit,      // As in WriteOutcomes.
+    kBlocked,    // It builds on a write that is withheld.
+  };
+
+  std::vector<size_t> lines;  // Of the file, from 1.
+  bool is_rows = false;
+  ExportedEffects effects;
+  Fate fate = Fate::kPlanned;
+
+  bool is_there() const { return fate == Fate::kApplied || fate == Fate::kPresent; }
+  bool is_withheld() const { return fate >= Fate::kUncertain; }
+};
+
+struct LostLog {
+  LogId id{};
+  std::optional<LogPoint> fork;
+  std::vector<LostWrite> writes;  // Entries in order, and then rows.
+};
+
+// Gives a fate to each write that is not to be made, and writes nothing. Then, if `proceed` says
+// so, makes the others, unless their keys have changed by then. `progress` gets how many it has.
+Task<> Replay(Site& primary, std::span<LostLog> logs, std::function<bool()> proceed,
+              std::function<void(uint64_t)> progress);
+
+}  // namespace harbor

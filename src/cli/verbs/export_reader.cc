@@ -1,0 +1,74 @@
+#include "cli/verbs/export_reader.h"
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "cli/verbs/export_file.h"
+
+namespace harbor {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+struct LinesOfLog {
+  std::optional<Fork> fork;
+  std::map<std::pair<WallMs, Position>, LostWrite> entries;
+  std::map<Bytes, LostWrite> rows;  // By key.
+
+  void Add(const Json& line, size_t number) {
+    ExportedEffects effects = ParseEffects(line.at("effects"));
+    if (effects.empty()) Fail(Fault::kInvalid, "it has no effects");
+    const bool is_row = line.contains("row");
+    LostWrite& write =
+        is_row ? rows[effects.front().key]
+               : entries[{line.at("time_ms").get<WallMs>(), line.at("position").get<Position>()}];
+    if (!is_row && !write.lines.empty() && !line.contains("rest")) {
+      Fail(Fault::kInvalid, "line {} has the same position", write.lines.front());
+    }
+    write.is_rows = is_row;
+    write.lines.push_back(number);
+    std::ranges::move(effects, std::back_inserter(write.effects));
+    if (!line.value("certain", true)) {
+      write.fate = LostWrite::Fate::kUncertain;
+    } else if (const std::optional<Fork> own = ForkOf(line); !own) {
+      if (!write.is_withheld()) write.fate = LostWrite::Fate::kUnchecked;
+    } else if (std::exchange(fork, own).value_or(*own) != own) {
+      Fail(Fault::kInvalid,
+           "it is from another disaster than earlier lines; give each a file of its own");
+    }
+  }
+};
+
+}  // namespace
+
+std::vector<LostLog> ReadExport(const std::filesystem::path& path) {
+  std::ifstream in(path);
+  std::map<LogId, LinesOfLog> lines;
+  size_t number = 1;
+  for (std::string text; std::getline(in, text); ++number) {
+    try {
+      const Json line = Json::parse(text);
+      lines[line.at("log").get<LogId>()].Add(line, number);
+    } catch (const std::exception& error) {
+      Fail(Fault::kInvalid, "{}:{} cannot be replayed: {}", path.string(), number, error.what());
+    }
+  }
+  if (!in.eof()) {
+    Fail(Fault::kInvalid, "cannot read {}: {}", path.string(),
+         std::generic_category().message(errno));
+  }
+  std::vector<LostLog> logs;
+  for (auto& [id, of_log] : lines) {
+    LostLog& log = logs.emplace_back(LostLog{id});
+    if (of_log.fork) log.fork = {of_log.fork->position, of_log.fork->term};
+    for (auto& [place, write] : of_log.entries) {
+      log.writes.push_back(std::move(write));
+    }
+    for (auto& [key, write] : of_log.rows) {
+      log.writes.push_back(std::move(write));
+    }
+  }
+  return logs;
+}
+
+}  // namespace harbor

@@ -1,0 +1,103 @@
+"""`harbor replay`, and the checklist for disaster day."""
+
+import json
+
+import pytest
+
+from harness import ReplyError, harbor, wait_until
+from harness.manual import commands_of
+from harness.random_keys import RandomKeys
+
+
+def test_the_checklist_for_disaster_day_works_as_written(start_pair, tmp_path):
+    pair = start_pair(dr=14, link_rtt_ms=2)
+    (tmp_path / "site").symlink_to(pair.dir)
+    password = pair.add_confirming_user()
+    pair.run("dr", "user", "add", "payments", "--confirm", "--access", "read-write",
+             "--password-file", password)
+    pair.client("primary", auth=["secret"]).call("SET", "confirmed", 1)
+
+    def confirms():
+        try:
+            client = pair.client("dr", auth=["payments", "secret"])
+            return b"harbor_user_confirms:1" in client.call("INFO", "harbor", key="both")
+        except ReplyError:
+            return None
+
+    def happen(event):
+        if event == "disaster":
+            pair.link("--cut")
+            pair.client("primary").pipeline([("SET", "stranded", 1), ("SET", "both", "old")])
+            pair.kill(*pair.names("primary", None))
+        elif event == "pay":
+            wait_until(lambda: confirms() is False, "the user's change")
+            pair.client("dr", auth=["payments", "secret"]).call("SET", "both", "new")
+        else:
+            pair.link("--heal")
+            pair.start(*pair.names("primary", "etcd"), *pair.names("primary"))
+
+    said = {command[0]: pair.harbor(*command, cwd=tmp_path).stdout
+            for command in commands_of("disaster-day.md", happen)}
+    assert '(conflict): "both"\nApplied 1 write, and left out 1.' in said["replay"]
+    wait_until(confirms, "confirmed replies")
+    pair.wait_mirrored("dr", "primary")
+    for cluster in ("primary", "dr"):
+        pair.assert_holds(cluster, {"confirmed": b"1", "stranded": b"1", "both": b"new"})
+
+
+@pytest.mark.parametrize("form", ["entries", "rows"])
+def test_random_lost_writes_of_every_type_are_replayed_once(start_pair, tmp_path, form):
+    pair = start_pair(dr=14, link_rtt_ms=2, settings={"primary:log.retention": "0"})
+    groups, export = [RandomKeys(seed) for seed in range(12)], tmp_path / "lost.jsonl"
+    left_out = {}
+
+    def write_and_read(cluster, count):
+        client = pair.client(cluster)
+        for keys in groups:
+            keys.write(client, count)
+        # An export does not have these counts of a stream.
+        without = b"entries-read", b"lag", b"entries-added", b"max-deleted-entry-id"
+        return {key: held for keys in groups for key, held in keys.read(client, without).items()}
+
+    def replay(flag):
+        report = json.loads(pair.run("dr", "replay", export, flag, "--json").stdout)
+        left_out.update((each["keys"][0]["key"], each["reason"]) for each in report["left_out"])
+        return report["planned"], report["applied"], report["present"]
+
+    mirrored = write_and_read("primary", 200)
+    pair.wait_mirrored()
+    pair.link("--cut")
+    lost = write_and_read("primary", 600)
+    if form == "rows":
+        pair.run("primary", "peer", "remove", "dr")
+        pair.run("primary", "checkpoint")
+    pair.run("dr", "promote", "--yes", "--force")
+    pair.link("--heal")
+    pair.run("primary", "rejoin", "--from", "dr", "--export", export, "--reseed")
+
+    writes, _, _ = replay("--dry-run")
+    assert writes > 100 and write_and_read("dr", 0) == mirrored
+    assert replay("--yes") == (0, writes - len(left_out), 0)
+    assert write_and_read("dr", 0) == lost | {key: mirrored[key] for key in left_out}
+    assert replay("--yes") == (0, 0, writes - len(left_out))
+    # Rows cannot make a stream into a key of another type, or give it ids that it has used.
+    assert len(left_out) <= (0 if form == "entries" else 2)
+    assert all("}x" in key and reason == "unfit" for key, reason in left_out.items())
+    pair.run("dr", "verify", "--peer", "primary")
+
+
+@pytest.mark.parametrize("change, complaint", [
+    ({"effects": [{"op": "burn", "key": "a"}]}, "op"),
+    ({"effects": [{"op": "set", "key": "a"}]}, "value"),
+    ({"effects": [{"op": "set_range", "key": "a", "value": "x", "offset": 2**24}]}, "offset"),
+    ({"effects": [{"op": "set_score", "key": "a", "member": "m", "score": "nan"}]}, "score"),
+    ({"position": 7}, "same position"),
+    ({"fork": "6:f"}, "another disaster"),
+])
+def test_a_bad_line_is_named_before_any_cluster_is_asked(tmp_path, change, complaint):
+    line = {"log": 0, "position": 7, "time_ms": 1, "fork": "5:f",
+            "effects": [{"op": "delete", "key": "a"}]}
+    export = tmp_path / "lost.jsonl"
+    export.write_text(f"{json.dumps(line)}\n{json.dumps(line | {'position': 8} | change)}\n")
+    error = harbor("replay", "-c", tmp_path / "none.toml", export, "--yes", expect=2).stderr
+    assert complaint in error.split("lost.jsonl:2 ")[1]

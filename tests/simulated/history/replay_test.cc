@@ -1,0 +1,167 @@
+#include "cli/operate/replay.h"
+
+#include <nlohmann/json.hpp>
+
+#include "testkit/simulator/command.h"
+#include "testkit/simulator/past_fixture.h"
+
+namespace harbor::simulate {
+namespace {
+
+using enum LostWrite::Fate;
+using Fates = std::vector<LostWrite::Fate>;
+
+std::string Put(std::string_view key, std::string_view value) {
+  return fmt::format(R"({{"op":"set","key":"{{b}}{}","value":"{}"}})", key, value);
+}
+
+// A primary, and writes that it lacks since a fork at the time of MarkFork.
+class Aftermath : public Pasts {
+ public:
+  explicit Aftermath(uint64_t seed = 1) : Pasts(TwoLogs(), seed) {
+    Keep(primary(), 24h);
+    MarkFork();
+  }
+
+  void MarkFork() {
+    const LogDescription log = *Attempt(console.CallOwner(DescribeLog{}));
+    lost.fork = {log.end.position, log.history.IdAt(log.end.position)};
+  }
+  LostWrite& Lose(const std::string& effects) {
+    lost.writes.push_back({{lost.writes.size() + 1},
+                           false,
+                           ParseEffects(nlohmann::ordered_json::parse("[" + effects + "]"))});
+    return lost.writes.back();
+  }
+  void Set(const Bytes& key, const Bytes& value) {
+    Do(primary(), true, [&](Transaction& data) { data.SetString("{b}" + key, value, 0); });
+  }
+  Bytes Get(const Bytes& key) {
+    Transaction::Key found;
+    Do(primary(), false, [&](Transaction& data) { found = data.Get("{b}" + key); });
+    return found.type == KeyType::kNone ? "nil" : found.value;
+  }
+
+  Task<> RunOn(harbor::Site& site) {
+    LostLog log = lost;
+    co_await harbor::Replay(site, std::span(&log, 1), [] { return true; }, [](uint64_t) {});
+    fates.clear();
+    std::ranges::transform(log.writes, std::back_inserter(fates), &LostWrite::fate);
+  }
+  Fates Replay() {
+    *Attempt(RunOn(console));
+    return fates;
+  }
+  std::unique_ptr<Command> RunTo(size_t step) {
+    auto command = std::make_unique<Command>(
+        [this](Command& own) { return RunOn(own.Open(primary())); }, step);
+    Await("that step", [&] { return command->suspended() || command->ended(); });
+    return command;
+  }
+
+  harbor::Site console = Console(primary());
+  LostLog lost;
+  Fates fates;
+};
+
+TEST(Replays, WithholdWhatConflictsOrIsUncertainAndAllThatBuildsOnIt) {
+  Aftermath after;
+  after.Lose(Put("a", "1"));
+  after.Lose(Put("a", "2") + "," + Put("taken", "lost"));
+  after.Lose(Put("a", "3") + "," + Put("c", "1"));
+  after.Lose(Put("d", "1")).fate = kUncertain;
+  after.Lose(Put("d", "2"));
+  after.Lose(Put("repeated", "1"));
+  after.Lose(Put("repeated", "2"));
+  after.Set("taken", "new");
+  after.Set("repeated", "1");
+  after.TrimAll(after.primary());
+
+  const Fates expected{kApplied, kConflict, kBlocked, kUncertain, kBlocked, kPresent, kApplied};
+  EXPECT_EQ(after.Replay(), expected);
+  EXPECT_EQ(
+      after.Get("a") + after.Get("taken") + after.Get("c") + after.Get("d") + after.Get("repeated"),
+      "1newnilnil2");
+
+  after.Set("a", "later");
+  EXPECT_EQ(after.Replay(),
+            (Fates{kPresent, kConflict, kConflict, kUncertain, kBlocked, kPresent, kPresent}));
+  EXPECT_EQ(after.Get("a"), "later");
+}
+
+TEST(Replays, ApplyNothingUnlessTheLogReachesTheFork) {
+  Aftermath after;
+  after.Lose(Put("a", "1"));
+  const LogPoint fork = *after.lost.fork;
+  after.lost.fork->term = TermId{7};
+  EXPECT_EQ(after.Replay(), Fates{kUnchecked});
+  after.lost.fork = fork;
+  Pasts::Keep(after.primary(), 0s);
+  after.Set("a", "new");
+  after.TrimAll(after.primary());
+  EXPECT_EQ(after.Replay(), Fates{kUnchecked});
+  EXPECT_EQ(after.Get("a"), "new");
+}
+
+TEST(Replays, ReviveNoKeyThatHasExpired) {
+  Aftermath after;
+  after.Do(after.primary(), true, [](Transaction& data) {
+    data.SetField("{b}session", "user", "ann");
+    data.SetExpiry("{b}session", data.time().After(1000));
+  });
+  after.MarkFork();
+  after.Lose(R"({"op":"set_field","key":"{b}session","field":"user","value":"bob"},)" +
+             Put("a", "1"));
+  after.Lose(Put("a", "2"));
+  after.Lose(R"({"op":"set_range","key":"{b}text","offset":300,"value":"x"})");
+  after.Lose(R"({"op":"set","key":"{b}token","value":"1","expires_ms":5})");
+  after.RunFor(5s);
+  EXPECT_EQ(after.Replay(), (Fates{kUnfit, kBlocked, kUnfit, kApplied}));
+  EXPECT_EQ(after.Get("session") + after.Get("a") + after.Get("text") + after.Get("token"),
+            "nilnilnilnil");
+  EXPECT_EQ(after.Replay().back(), kPresent);
+}
+
+TEST(Replays, PatchNoValueWhoseRowIsUncertain) {
+  Aftermath after;
+  after.Set("text", "old");
+  after.MarkFork();
+  after.Lose(R"({"op":"set_range","key":"{b}text","offset":1,"value":"x"})");
+  LostWrite& row = after.Lose(Put("text", "nxw"));
+  row.is_rows = true;
+  row.fate = kUncertain;
+  EXPECT_EQ(after.Replay(), (Fates{kBlocked, kUncertain}));
+  row.fate = kPlanned;
+  EXPECT_EQ(after.Replay(), (Fates{kApplied, kApplied}));
+  EXPECT_EQ(after.Get("text"), "nxw");
+}
+
+TEST(Replays, MakeEachWriteOnceThroughAKillOrACrashAtAnyStep) {
+  constexpr int kWrites = 1100;
+  for (size_t trial = 8, ended = 0; ended == 0; ++trial) {
+    SCOPED_TRACE(trial);
+    Aftermath after(trial);
+    for (int i = 1; i <= kWrites; ++i) {
+      after.Lose(fmt::format(R"({{"op":"set_element","key":"{{b}}","place":{0},"value":""}},)"
+                             R"({{"op":"set_list","key":"{{b}}","count":{0}}})",
+                             i));
+    }
+    auto command = after.RunTo(trial / 8);
+    ended = command->ended() ? 1 : 0;
+    if (trial % 8 == 0) {
+      command.reset();
+      after.Replay();
+    } else {
+      command->Resume();
+      after.RunFor(1us * after.rng().Below(20'000));
+      after.primary().Boot(after.Owner(after.primary()));
+      after.Await("the replay's end", [&] { return command->ended(); });
+    }
+    EXPECT_EQ(std::ranges::count(after.fates, kApplied) + std::ranges::count(after.fates, kPresent),
+              kWrites);
+    EXPECT_EQ(after.Replay(), Fates(kWrites, kPresent));
+  }
+}
+
+}  // namespace
+}  // namespace harbor::simulate
