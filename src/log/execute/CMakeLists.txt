@@ -1,1 +1,1 @@
-harbor_layer(execute USES takeover TEST_USES owner world)
+harbor_layer(execute USES takeover TEST_USES collections owner world)

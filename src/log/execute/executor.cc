@@ -89,7 +89,9 @@ Future<Position> Executor::Submit(std::shared_ptr<Job> job) {
   if (!fetcher_.empty() || !waiting_.empty() || tick_.AnyIsCommitting()) {
     tick_.NoteOverlap(tick_.AnyIsCommitting());
   }
-  const Future<Position> done = fetcher_.Add(job);
+  JobLine::Waiting waiting{{.job = job}, {}};
+  const Future<Position> done = waiting.done.future();
+  gate_.Add(std::move(waiting), shares_);
   if (!fetcher_.empty()) tick_.NoteFetch();
   if (tick_.awaits_tick() && waiting_.bytes() < CommitTick::kEnoughBytes) {
     job->starts_at = tick_.Due(0) - tick_.FetchLead();
@@ -114,6 +116,7 @@ bool Executor::Beat() {
 
 void Executor::Stop() {
   stopped_ = true;
+  gate_.SetLate(false);
   work_.Notify();
 }
 
@@ -283,6 +286,7 @@ Task<> Executor::RunBatch(Committer::Place place) {
     shares_.Charge(account, cost);
     if (light_room_) *light_room_ -= std::min(*light_room_, cost.bytes);
   }
+  gate_.Note(workspace_->TakeDeadlineChanges());
   RunPtr run = std::move(execution->run);
   std::vector<Result<Position>> outcomes = std::move(execution->outcomes);
   execution.reset();  // It has the fetched rows.

@@ -5,6 +5,7 @@
 #include "log/commit/large_turn.h"
 #include "log/execute/fetcher.h"
 #include "log/execute/log_clock.h"
+#include "log/execute/sweep_gate.h"
 
 namespace harbor {
 
@@ -21,6 +22,8 @@ class Executor {
   Task<Position> Read(std::shared_ptr<Job> job);
   // Brings the next heartbeat forward to now. False if the log takes no writes.
   bool Beat();
+  // As SweepGate::SetLate.
+  void SetSweepIsLate(bool late) { gate_.SetLate(late && !stopped_); }
 
   // Refuses writes in this era, since a peer has a later one.
   void Depose() { deposed_era_ = directory_.state().settings.era; }
@@ -94,6 +97,7 @@ class Executor {
   // Set while the log waits for its flushes: what light senders may still write meanwhile.
   std::optional<uint64_t> light_room_;
   Fetcher fetcher_;
+  SweepGate gate_{std::bind_front(&Fetcher::Add, &fetcher_)};
   Committer committer_;
   LargeTurn large_turn_;
   Signal batch_ended_;

@@ -47,15 +47,13 @@ Fetcher::Fetcher(LogContext& context, LogEntries& entries, Applier& applier, Job
       reading_(context.CloseOnError()),
       warming_(context.CloseOnError()) {}
 
-Future<Position> Fetcher::Add(std::shared_ptr<Job> job) {
-  const bool reads = MayRead(*job);
-  const void* sender = job->sender();
-  JobLine::Waiting waiting{{.job = std::move(job), .may_read = reads}, {}};
-  const Future<Position> done = waiting.done.future();
+void Fetcher::Add(JobLine::Waiting waiting) {
+  const bool reads = MayRead(*waiting.ready.job);
+  const void* sender = waiting.ready.job->sender();
+  waiting.ready.may_read = reads;
   if (!reads && !senders_.contains(sender)) {
     line_.Add(std::move(waiting));
-    on_ready_();
-    return done;
+    return on_ready_();
   }
   std::deque<Held>& own = senders_[sender];
   const bool express = own.empty() && waiting.bytes() <= kMostExpressJobBytes;
@@ -68,7 +66,6 @@ Future<Position> Fetcher::Add(std::shared_ptr<Job> job) {
     arrived_.OpenGroup(held.express).Add(held);
     if (looking_.size() < std::min(arrived_.size(), kLooksAtOnce)) looking_.Spawn(LookInCaches());
   }
-  return done;
 }
 
 void Fetcher::Warm(std::vector<Bytes> row_keys) {

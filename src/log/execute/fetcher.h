@@ -17,7 +17,7 @@ class Fetcher {
   Fetcher(LogContext& context, LogEntries& entries, Applier& applier, JobLine& line,
           std::function<void()> on_ready);
 
-  Future<Position> Add(std::shared_ptr<Job> job);
+  void Add(JobLine::Waiting waiting);
   // Brings the blocks of these rows into the cache, unless it is busy with such.
   void Warm(std::vector<Bytes> row_keys);
   bool empty() const { return senders_.empty(); }

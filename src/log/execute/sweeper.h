@@ -18,7 +18,6 @@ class Sweeper {
   // Each yields whether there is more to do at once.
   Task<bool> SweepDue();
   Task<bool> FileOldHashes();
-  Task<> Submit(std::span<const Sweep> sweeps);
 
   const Cluster& cluster_;
   Directory& directory_;

@@ -44,9 +44,10 @@ Sweep Sweep::OfDeadlines(const Snapshot& rows, BytesView from) {
   KeyQuota quota;
   const Bytes end = DeadlineRowKey(rows.applied().time_ms + 1, "");
   const auto next = ScanPage(rows, from, end, kMostDeadlineRows, [&](BytesView row, BytesView) {
-    const BytesView key = ParseRow(row, {}).key;
-    if (!quota.Admit(key)) return false;
-    sweep.keys_.emplace_back(key);
+    const Row deadline = ParseRow(row, {});
+    if (!quota.Admit(deadline.key)) return false;
+    if (sweep.keys_.empty()) sweep.lateness_ = 1ms * (rows.applied().time_ms - deadline.due_ms);
+    sweep.keys_.emplace_back(deadline.key);
     return true;
   });
   sweep.more_ = next.has_value();

@@ -22,6 +22,8 @@ class Sweep final : public Job {
   // can be due.
   const Bytes& next_row() const { return next_row_; }
   WallMs next_due_ms() const { return next_due_ms_; }
+  // Of OfDeadlines: for how long its first key had been due.
+  Duration lateness() const { return lateness_; }
 
   void Foresee(std::vector<ReadHint>& hints) const override;
   void Run(Transaction& transaction) override { transaction.TidyHashes(keys_, filed_below_); }
@@ -36,6 +38,7 @@ class Sweep final : public Job {
   bool more_ = false;
   Bytes next_row_;
   WallMs next_due_ms_ = 0;
+  Duration lateness_{};
 };
 
 }  // namespace harbor

@@ -72,6 +72,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
   uint64_t bytes_to_flush() const override { return log_.batch_bytes() + log_.patched().bytes(); }
   WallMs latest_expiry_seen() const override { return latest_expiry_seen_; }
   std::vector<Bytes> TakeComingRows() override { return coming_rows_.Take(); }
+  DeadlineChanges TakeDeadlineChanges() override { return std::exchange(deadlines_, {}); }
 
   std::shared_ptr<const Run> Finish(bool heartbeat) override {
     AbandonEntry();
@@ -227,11 +228,13 @@ class LogWorkspace final : public Workspace, private KeyReader {
   void TidyHashes(std::span<const Bytes> keys, std::optional<BytesView> filed_below) override {
     HARBOR_CHECK(log_.effects().empty());
     if (deletes_wait_) throw DeletesWait();
+    const DeadlineChanges before = deadlines_;
     for (const Bytes& key : keys) {
       const Key hash = StoredHash(key);
       hash.deadline.IsReachedBy(time_.now_ms) ? DropCollection(key, hash)
                                               : MoveDeadline(key, 0, hash.deadline);
     }
+    deadlines_ = {before.added, before.swept + std::ssize(keys)};
     if (filed_below) Add({.kind = EffectKind::kPutFiledBelow, .value = *filed_below});
     if (!log_.effects().empty()) log_.EndEntry(time_.now_ms);
   }
@@ -284,6 +287,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
     const WallMs from = DueTime(before);
     const WallMs to = DueTime(after);
     if (from == to) return;
+    deadlines_.added += (to != 0) - (from != 0);
     if (from != 0) Add({.kind = EffectKind::kDeleteDeadline, .key = key, .due_ms = from});
     if (to != 0) Add({.kind = EffectKind::kPutDeadline, .key = key, .due_ms = to});
   }
@@ -334,6 +338,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
   PendingLog log_;
   WatchTable watches_;
   ComingRows coming_rows_;
+  DeadlineChanges deadlines_;
   bool disks_full_ = false;
   bool deletes_wait_ = false;
   uint64_t patch_bytes_ = UINT64_MAX;

@@ -19,6 +19,12 @@ class Reading {
   virtual WallMs latest_expiry_seen() const = 0;
 };
 
+// What entries have done to the number of collections that expire.
+struct DeadlineChanges {
+  int64_t added = 0;  // By clients, less those that they have deleted or made to last.
+  int64_t swept = 0;
+};
+
 // Where a primary's writes become entries, one batch after another. Remembers entries until the
 // engine has applied them. Used by one thread at a time.
 class Workspace {
@@ -60,6 +66,8 @@ class Workspace {
   virtual WallMs latest_expiry_seen() const = 0;
   // As ComingRows::Take.
   virtual std::vector<Bytes> TakeComingRows() = 0;
+  // Since the last call. Abandoned entries count too.
+  virtual DeadlineChanges TakeDeadlineChanges() = 0;
   // Ends the batch. With no entries it yields null, or a heartbeat if asked for one.
   virtual std::shared_ptr<const Run> Finish(bool heartbeat) = 0;
 };
