@@ -10,6 +10,9 @@ constexpr Duration kSuspectAfter = 200ms;
 constexpr Duration kConnectTimeout = 2s;
 constexpr Duration kReconnectPause = 10ms;
 constexpr size_t kMaxInFlightBytes = 32 * kMiB;
+// Enough to keep a socket full. To make all of a long backlog at once would keep the thread from
+// its replies and probes for seconds. See journal/twice-the-peak.md.
+constexpr size_t kMaxUnsentBytes = 512 * kKiB;
 
 }  // namespace
 
@@ -93,7 +96,8 @@ void Lane::Send() {
   const bool paced = options_.rate > 0;
   const Duration now = place_.Elapsed();
   Bytes& out = connection->output();
-  while (in_flight_.size() < options_.pipeline && in_flight_bytes_ < kMaxInFlightBytes) {
+  while (in_flight_.size() < options_.pipeline && in_flight_bytes_ < kMaxInFlightBytes &&
+         out.size() < kMaxUnsentBytes) {
     if (next_ == record_.offered) {
       if (paced || !started_ || !offering_ || offered_all()) break;
       ++record_.offered;
