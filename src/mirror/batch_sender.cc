@@ -45,12 +45,14 @@ Task<> BatchSender::Run(Terms terms) {
   terms_.emplace(std::move(terms));
   in_flight_.emplace(cluster_.network(), link_, terms_->sink, landers_, peer_.bytes_per_second,
                      bytes_sent_);
+  reader_.emplace(open_log_.context, open_log_.entries);
   window_.Restart();
   confirmed_through_ = 0;
   link_is_quick_ = sink_is_quiet_ = changing_address_ = false;
   Result<> ended =
       co_await Try(FirstOf(Send(), CollectReceipts(), CheckInWhileLanding(), FollowSink()));
   in_flight_.reset();
+  reader_.reset();
   *ended;
 }
 
@@ -69,8 +71,7 @@ size_t BatchSender::FullBatchBytes() const {
 }
 
 Task<Chunk> BatchSender::NextChunk(Position term_end, size_t& raw_bytes) {
-  std::vector<RunPtr> runs =
-      co_await open_log_.entries.Read(terms_->next, FullBatchBytes(), Priority::kRead);
+  std::vector<RunPtr> runs = co_await reader_->Read(terms_->next, FullBatchBytes());
   std::erase_if(runs, [term_end](const RunPtr& run) { return run->first > term_end; });
   uint64_t patched = 0;
   std::erase_if(runs, [&](const RunPtr& run) {
@@ -84,7 +85,7 @@ Task<Chunk> BatchSender::NextChunk(Position term_end, size_t& raw_bytes) {
   for (const RunPtr& run : runs) {
     const bool as_stored = terms_->filter.prefixes.empty() &&
                            (runs.size() == 1 || run->entries.size() >= kWellCompressedBytes);
-    stored.push_back(as_stored ? open_log_.entries.FramesOf(run) : nullptr);
+    stored.push_back(as_stored ? reader_->FramesOf(run) : nullptr);
     raw_bytes += run->entries.size();
     if (!stored.back()) bytes_to_compress += run->entries.size();
   }
@@ -164,6 +165,7 @@ Task<> BatchSender::Send() {
     NoteStage("ship_wait", 1ms * open_log_.executor.clock().AgeMs(batch.chunk.first_time_ms));
     terms_->next = std::max(terms_->next, batch.chunk.last + 1);
     in_flight_->Send(std::move(batch), raw_bytes, std::move(large_turn));
+    reader_->Advance(terms_->next);
   }
 }
 
@@ -183,6 +185,8 @@ Task<> BatchSender::CollectReceipts() {
     if (receipt.time) clocks_.HearSink(*receipt.time, round_trip);
     if (round_trip < kLeastPatience / 2) patience_ = kLeastPatience;
     if (sent.raw_bytes > kFullCommitBytes) link_is_quick_ = round_trip < kQuickLargeBatch;
+    const Duration lag = 1ms * open_log_.executor.clock().AgeMs(sent.first_time_ms);
+    window_.NoteLoad({open_log_.entries.bytes_appended(), round_trip, lag});
     window_.OnReceipt(sent.raw_bytes, sent.on_link);
     pace_ = std::clamp<Duration>(Duration(receipt.pace_us), {}, 100ms);
     landed_ |= !sent.receipt;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "log/owner/open_log.h"
+#include "mirror/backlog_reader.h"
 #include "mirror/batches_in_flight.h"
 #include "mirror/clock_comparison.h"
 #include "mirror/lag_meter.h"
@@ -74,6 +75,7 @@ class BatchSender {
 
   // While it runs.
   std::optional<Terms> terms_;
+  std::optional<BacklogReader> reader_;
   std::optional<BatchesInFlight> in_flight_;
   Position confirmed_through_ = 0;
   bool landed_ = false;         // Since the last check-in.

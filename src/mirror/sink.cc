@@ -11,6 +11,9 @@ namespace harbor {
 namespace {
 
 constexpr size_t kMaxWaitingBytes = 64 * kMiB;
+// A commit here has more holders than the source's, and a trailer. With the same size, it could
+// never keep up with a source whose commits are full.
+constexpr size_t kCommitSizeFactor = 4;
 constexpr size_t kMaxSources = 64;
 // Commits are asked to take at most a third of the time, since each costs k+m messages.
 constexpr int kPaceFactor = 3;
@@ -32,7 +35,8 @@ Task<size_t> CountByRows(Applier& applier, RunPtr run) {
 
 Sink::Sink(OpenLog& open_log)
     : open_log_(open_log),
-      committer_(open_log.context, open_log.entries, open_log.proof, open_log.turn),
+      committer_(open_log.context, open_log.entries, open_log.proof, open_log.turn,
+                 kCommitSizeFactor),
       large_turn_(open_log.context, open_log.applier, work_),
       scope_(open_log.context.CloseOnError()) {
   scope_.Spawn(Run());
@@ -138,8 +142,9 @@ Future<BatchReceipt> Sink::Take(Batch batch) {
   open_log_.landed.NoteSender(batch.sender);
   open_log_.trimmer.NoteBatch();
   bytes_received_ += batch.chunk.bytes.size();
+  const bool crowds = waiting_bytes_ > open_log_.context.TailBytes() / 4;
   waiting_bytes_ += batch.chunk.bytes.size() + sizeof(Waiting);
-  waiting_.push_back({++taken_, std::move(batch), {}, Now(), std::move(place)});
+  waiting_.push_back({++taken_, std::move(batch), {}, Now(), crowds, std::move(place)});
   unanswered_.insert(taken_);
   work_.Notify();
   return waiting_.back().receipt.future();
@@ -281,7 +286,8 @@ Task<> Sink::TakeFirst() {
   waiting_.pop_front();
   waiting_bytes_ -= first.batch.chunk.bytes.size() + sizeof(Waiting);
   first.large_place.reset();
-  NoteStageSince("sink_wait", std::exchange(first.since, Now()));
+  NoteStageSince("sink_wait", first.held_from);
+  if (first.crowds) first.held_from = Now();
   const Position last = first.batch.chunk.last;
   auto part = co_await Try(Admit(std::move(first.batch), first.number));
   if (!part.ok()) co_return Reply(first, part.error());
@@ -305,7 +311,7 @@ Task<> Sink::CommitAndAnswer(Committer::Place place, Committer::Part part, Posit
   if (log.stored() < last) co_await log.Store();
   HARBOR_CHECK(open_log_.context.writable() && log.stored() >= last);
   const Duration pace = std::min(kPaceFactor * committer_.commit_time(), kSlowestPace);
-  const Duration held = std::min<Duration>(Now() - waiting.since, 1min);
+  const Duration held = std::min<Duration>(Now() - waiting.held_from, 1min);
   Reply(waiting, BatchReceipt{log.stored(), open_log_.state().history.IdAt(log.stored()),
                               pace.count(), heir_, TimeForReceipt(open_log_),
                               open_log_.landed.Offer(), static_cast<uint32_t>(held / 1us)});

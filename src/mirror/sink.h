@@ -33,7 +33,8 @@ class Sink {
     uint64_t number;
     Batch batch;
     Promise<BatchReceipt> receipt;
-    Instant since;             // Of its present stage.
+    Instant held_from;  // The source takes no later delay for a queue.
+    bool crowds;        // So much was ahead of it that its wait should narrow the source's window.
     Credit::Loan large_place;  // Set if the batch is large.
   };
 

@@ -15,6 +15,10 @@ namespace harbor {
 // Slow receipts may also mean that the link has become longer. Only an empty queue tells which, so
 // all logs with a backlog and slow receipts let it drain together, on a tick of the wall clock, and
 // then time the link afresh.
+//
+// Busy nodes make receipts slow too, and a narrow window would not make those quicker. So a log
+// bears much more delay before it gives up the width that its present writes need. See
+// journal/twice-the-peak.md.
 class Window {
  public:
   explicit Window(size_t most_bytes) : most_(static_cast<double>(most_bytes)) { Restart(); }
@@ -28,13 +32,27 @@ class Window {
     return static_cast<size_t>(drain_ ? std::min(bytes_, kDrainingBytes) : bytes_);
   }
 
+  struct Load {
+    uint64_t appended_bytes = 0;  // By the log, in all.
+    Duration whole_trip{};        // Of the last batch, with its time at the sink.
+    Duration lag{};
+  };
+  void NoteLoad(Load load, Instant now = Now()) {
+    const Duration since = now - std::exchange(load_at_, now);
+    const uint64_t appended = load.appended_bytes - std::exchange(load_, load).appended_bytes;
+    // The mean over kRateTime and `since` together.
+    rate_ =
+        (rate_ * (kRateTime / 1.0s) + static_cast<double>(appended)) / ((kRateTime + since) / 1.0s);
+  }
+
   void OnReceipt(size_t batch_bytes, Duration round_trip, Instant now = Now(),
                  WallMs wall_ms = WallNow()) {
     unloaded_ = std::min(unloaded_, round_trip);
     if (drain_) return GoOnDraining(round_trip, now);
     Observe(batch_bytes, round_trip, now);
     const Instant tick = now - 1ms * wall_ms % kDrainInterval;
-    if (now - round_trip < tick && in_use_ && last_at_best_ + kLeastSlowSpell < now) {
+    if (now - round_trip < tick && in_use_ && load_.lag >= kLeastLagToDrain &&
+        last_at_best_ + kLeastSlowSpell < now) {
       drain_ = {.shortest = round_trip, .empty_at = tick + round_trip};
       return;
     }
@@ -42,7 +60,9 @@ class Window {
     if (now - round_trip < refilled_at_) return;
     const std::chrono::duration<double> quick = unloaded_ + kSlack;
     const double target =
-        round_trip <= quick ? 2 * bytes_ : bytes_ * (quick / round_trip) + kQueuedBytes;
+        round_trip <= quick
+            ? 2 * bytes_
+            : std::max(bytes_ * (quick / round_trip) + kQueuedBytes, BytesToKeepUp(round_trip));
     // A whole window's receipts move it all the way.
     const double weight = std::min(static_cast<double>(batch_bytes) / bytes_, 1.0);
     // A window that is not used proves nothing about the link.
@@ -55,6 +75,12 @@ class Window {
     Duration shortest;
     Instant empty_at;  // When the queue should be.
   };
+
+  double BytesToKeepUp(Duration round_trip) const {
+    const double needed = kRateMargin * rate_ * ((load_.whole_trip + kTripMargin) / 1.0s);
+    const std::chrono::duration<double> borne = unloaded_ + kSlackToKeepUp;
+    return std::min(needed, bytes_ * std::min(borne / round_trip, 2.0));
+  }
 
   void Observe(size_t batch_bytes, Duration round_trip, Instant now) {
     best_ = std::min(best_, round_trip);
@@ -80,6 +106,14 @@ class Window {
   static constexpr double kDrainingBytes = 4 * kKiB;
   // The sink's commits vary by this much with no queue on the link.
   static constexpr Duration kSlack = 40ms;
+  // Overloaded nodes add about half of this.
+  static constexpr Duration kSlackToKeepUp = 400ms;
+  // Writes and receipts both come in bursts.
+  static constexpr double kRateMargin = 1.5;
+  static constexpr Duration kTripMargin = 100ms;
+  static constexpr Duration kRateTime = 500ms;
+  // A log that lags less is keeping up, and a drain would only add to its lag.
+  static constexpr Duration kLeastLagToDrain = 1s;
   // A drain leaves a full link idle for about two round trips.
   static constexpr Duration kDrainInterval = 4s;
   // More than this is a queue that is too long to drain between two ticks.
@@ -89,6 +123,9 @@ class Window {
 
   double most_;
   double bytes_ = 0;
+  Load load_{.lag = kLeastLagToDrain};
+  Instant load_at_{};
+  double rate_ = 0;         // Of the log's entries, in bytes a second.
   Duration unloaded_ = 1h;  // The shortest round trip since the last drain.
   std::optional<Drain> drain_;
   Instant refilled_at_{};

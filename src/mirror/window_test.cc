@@ -109,6 +109,36 @@ TEST(Window, ALongQueueIsNotTakenForDistance) {
   EXPECT_LT(outcome.longest_trip, 2s);
 }
 
+// One log that is written at `load` bytes a second, and whose nodes add `lateness` to each trip.
+struct Settled {
+  double bytes_per_second;
+  Duration round_trip;
+};
+Settled SettleUnder(double load, double link_rate, Duration lateness) {
+  Window window(32 * kMiB);
+  window.OnReceipt(1, 40ms, {}, 0);
+  Duration trip{};
+  for (Instant now; now < Instant{} + 20s; now += trip) {
+    const Duration wire(static_cast<int64_t>(window.bytes() / link_rate * 1e6));
+    trip = std::max<Duration>(40ms + lateness, wire);
+    const auto appended = static_cast<uint64_t>(load * (now.time_since_epoch() / 1.0s));
+    window.NoteLoad({appended, trip, trip}, now);
+    window.OnReceipt(window.bytes(), trip, now, now.time_since_epoch() / 1ms);
+  }
+  return {static_cast<double>(window.bytes() / (trip / 1.0s)), trip};
+}
+
+TEST(Window, StaysAsWideAsItsWritesNeedWhenNodesAreLate) {
+  for (const Duration lateness : {60ms, 150ms, 350ms}) {
+    EXPECT_GT(SettleUnder(20e6, 1e9, lateness).bytes_per_second, 28e6) << lateness / 1ms;
+  }
+}
+
+TEST(Window, WritesThatTheLinkCannotCarryMakeNoLongQueue) {
+  EXPECT_LT(SettleUnder(100e6, 5e6, 0ms).round_trip, 450ms);
+  EXPECT_LT(SettleUnder(2e6, 10e6, 0ms).round_trip, 200ms);
+}
+
 TEST(Window, FollowsLastingChangesOfTheDelay) {
   for (const size_t logs : {1, 8, 100}) {
     SharedLink link(logs, 10e6 * static_cast<double>(logs));

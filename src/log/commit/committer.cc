@@ -11,17 +11,20 @@ constexpr Duration kLongestCountedCommit = 40ms;
 
 }  // namespace
 
-Committer::Committer(LogContext& context, LogEntries& entries, OwnershipProof& proof, Mutex& turn)
+Committer::Committer(LogContext& context, LogEntries& entries, OwnershipProof& proof, Mutex& turn,
+                     size_t size_factor)
     : context_(context),
       entries_(entries),
       proof_(proof),
       turn_(turn),
+      size_factor_(size_factor),
       scope_(context.CloseOnError()) {
   scope_.Spawn(Run());
 }
 
 size_t Committer::room() const {
-  const size_t limit = context_.options.commit_bytes;
+  const size_t usual = context_.options.commit_bytes;
+  const size_t limit = std::clamp(context_.TailBytes() / 2, usual, size_factor_ * usual);
   if (next_patched_bytes_ > std::min<uint64_t>(kFullCommitBytes, context_.PatchBytes())) return 0;
   return parts_.size() < kMostParts ? limit - std::min(limit, next_commit_bytes_) : 0;
 }

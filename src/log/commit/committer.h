@@ -20,8 +20,10 @@ class Committer {
     std::function<void()> on_start;  // Before this is called, nothing of it can take effect.
   };
 
-  // `turn` is held by whoever is adding to the log or changing who may.
-  Committer(LogContext& context, LogEntries& entries, OwnershipProof& proof, Mutex& turn);
+  // `turn` is held by whoever is adding to the log or changing who may. A commit may take
+  // `size_factor` times `commit_bytes`, if the log's share of memory allows.
+  Committer(LogContext& context, LogEntries& entries, OwnershipProof& proof, Mutex& turn,
+            size_t size_factor = 1);
 
   // Waits until the next commit has room. Whoever has asked for the turn gets it first, once all
   // places are given up. One call at a time.
@@ -57,6 +59,7 @@ class Committer {
   LogEntries& entries_;
   OwnershipProof& proof_;
   Mutex& turn_;
+  const size_t size_factor_;
   std::weak_ptr<const Mutex::Guard> held_;
   std::deque<Waiting> parts_;  // Those in flight come first.
   size_t next_commit_bytes_ = 0;

@@ -236,13 +236,16 @@ Task<std::vector<RunPtr>> LogEntries::Read(Position from, size_t byte_limit, Pri
     bytes += recent->run->entries.size();
     runs.push_back(recent->run);
   }
-  if (runs.empty()) runs = co_await ReadStored(from, byte_limit, priority);
+  if (runs.empty()) {
+    std::vector<Chunk> chunks = co_await ReadStored(from, byte_limit, priority);
+    runs = co_await RunsOf(std::move(chunks));
+  }
   runs.front() = Slice(runs.front(), from, runs.front()->last);
   co_return runs;
 }
 
-Task<std::vector<RunPtr>> LogEntries::ReadStored(Position from, size_t byte_limit,
-                                                 Priority priority) {
+Task<std::vector<Chunk>> LogEntries::ReadStored(Position from, size_t byte_limit,
+                                                Priority priority) {
   const LogExtent stored = Locate(from);
   Bookmark place{.extent = stored.extent.id, .next = stored.segment.first};
   for (const Bookmark& mark : bookmarks_) {
@@ -280,7 +283,7 @@ Task<std::vector<RunPtr>> LogEntries::ReadStored(Position from, size_t byte_limi
   read_expansion_ = std::clamp<size_t>(bytes / (packed_bytes + 1), 1, kMaxReadExpansion);
   bookmarks_.push_back(place);
   if (bookmarks_.size() > kBookmarks) bookmarks_.pop_front();
-  co_return co_await RunsOf(std::move(chunks));
+  co_return chunks;
 }
 
 Task<Position> LogEntries::LastBefore(WallMs time_ms) {

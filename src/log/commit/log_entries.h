@@ -34,6 +34,9 @@ class LogEntries {
   Task<> CheckStored(Position from, Position through);
   // As ServedLog::ReadLog.
   Task<std::vector<RunPtr>> Read(Position from, size_t byte_limit, Priority priority);
+  bool HasInMemory(Position position) const { return FindRecent(position) != recent_.end(); }
+  // For a retained entry that is not in memory. The first chunk may begin before it.
+  Task<std::vector<Chunk>> ReadStored(Position from, size_t byte_limit, Priority priority);
 
   // What a run from Read was stored as, if that is in memory and fit to ship; otherwise null.
   Frames FramesOf(const RunPtr& run) const;
@@ -84,7 +87,6 @@ class LogEntries {
   Task<> StoreAbsorbed();
   std::deque<Recent>::const_iterator FindRecent(Position position) const;
   LogExtent Locate(Position position) const;
-  Task<std::vector<RunPtr>> ReadStored(Position from, size_t byte_limit, Priority priority);
 
   LogContext& context_;
   Directory& directory_;

@@ -55,17 +55,15 @@ TEST(Pacing, QuietLogShipsOnceAnIntervalOnTheClocksTick) {
   scenario.Finish();
 }
 
-// Its commits could take 2 MiB each, if the source did not take their delay for a full link.
-TEST(Pacing, ABurstKeepsUpWithASinkWhoseCommitsAreSlow) {
+Plan BurstPlan() {
   Plan plan = MakePlan();
   plan.every_value_bytes = 200 * kKiB;
   plan.options.open_log.extent_bytes = 4 * kMiB;
   plan.engine.buffer_bytes = kGiB;
-  Scenario scenario(plan);
-  scenario.AwaitWatermark(scenario.Write(3));
-  scenario.intercept = [](const Message& message) {
-    return Fate{.delay = message.to.site == "dr" && AppendsEntries(message) ? 50ms : 0ms};
-  };
+  return plan;
+}
+
+Duration WorstLagOfBurst(Scenario& scenario) {
   Duration worst{};
   std::deque<std::pair<Position, Instant>> uncovered;
   for (const Instant end = Now() + 6s; Now() < end; scenario.RunFor(50ms)) {
@@ -75,7 +73,57 @@ TEST(Pacing, ABurstKeepsUpWithASinkWhoseCommitsAreSlow) {
     }
     worst = std::max(worst, Now() - uncovered.front().second);
   }
-  EXPECT_LT(worst, 500ms);
+  return worst;
+}
+
+// Its commits could take 2 MiB each, if the source did not take their delay for a full link.
+TEST(Pacing, ABurstKeepsUpWithASinkWhoseCommitsAreSlow) {
+  Scenario scenario(BurstPlan());
+  scenario.AwaitWatermark(scenario.Write(3));
+  scenario.intercept = [](const Message& message) {
+    return Fate{.delay = message.to.site == "dr" && AppendsEntries(message) ? 50ms : 0ms};
+  };
+  EXPECT_LT(WorstLagOfBurst(scenario), 500ms);
+  scenario.Finish();
+}
+
+TEST(Pacing, ASlowerSinkKeepsUpWithASourceWhoseCommitsAreFull) {
+  Plan plan = BurstPlan();
+  plan.options.open_log.commit_bytes = plan.every_value_bytes;
+  plan.options.open_log.tail_bytes = 16 * kMiB;
+  Scenario scenario(plan);
+  scenario.AwaitWatermark(scenario.Write(3));
+  scenario.intercept = [](const Message& message) {
+    return Fate{.delay = message.to.site == "dr" && AppendsEntries(message) ? 50ms : 0ms};
+  };
+  EXPECT_LT(WorstLagOfBurst(scenario), 500ms);
+  scenario.Finish();
+}
+
+TEST(Pacing, ABurstKeepsUpThoughBusyNodesDelayEveryBatch) {
+  Scenario scenario(BurstPlan());
+  scenario.AwaitWatermark(scenario.Write(3));
+  scenario.intercept = [](const Message& message) {
+    return Fate{.delay = message.from.site != message.to.site ? 120ms : 0ms};
+  };
+  EXPECT_LT(WorstLagOfBurst(scenario), 500ms);
+  scenario.Finish();
+}
+
+TEST(Pacing, ABacklogThatHasLeftMemoryShrinksBesideABurstThoughReadsAreSlow) {
+  Plan plan = BurstPlan();
+  plan.options.open_log.tail_bytes = 4 * kMiB;
+  Scenario scenario(plan);
+  scenario.AwaitWatermark(scenario.Write(3));
+  scenario.world().fabric().Cut("primary", "dr");
+  scenario.Write(40);
+  scenario.world().fabric().Heal();
+  scenario.intercept = [](const Message& message) {
+    return Fate{.delay = message.method == ReadBlocks::kMethod ? 80ms : 0ms};
+  };
+  WorstLagOfBurst(scenario);
+  WorstLagOfBurst(scenario);
+  EXPECT_LT(WorstLagOfBurst(scenario), 500ms);
   scenario.Finish();
 }
 
