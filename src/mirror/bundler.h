@@ -21,6 +21,11 @@ class Bundler {
 
   // Sends once the loop has done all else that is due. Yields how long the lander held the batch.
   Future<Duration> Send(const Address& lander, Parcel parcel);
+  // Messages from `begins_at` on belong to this round, and earlier ones announce it.
+  void ExpectRound(Round round, Instant begins_at) {
+    round_ = round;
+    round_begins_at_ = begins_at;
+  }
   Instant last_sent_at() const { return last_sent_at_; }
 
  private:
@@ -38,6 +43,8 @@ class Bundler {
 
   Network& network_;
   std::vector<Bundle> waiting_;
+  Round round_;
+  Instant round_begins_at_{};
   Instant last_sent_at_{};
   Scope scope_;
 };

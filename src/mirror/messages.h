@@ -2,6 +2,7 @@
 
 // What one cluster says to another. The sink alone decides what it takes.
 
+#include "log/commit/rounds.h"
 #include "log/format/chunk.h"
 #include "log/format/directory_state.h"
 #include "mirror/clock_comparison.h"
@@ -181,7 +182,8 @@ struct Land {
   int64_t lag_ms = 0;  // The worst of those logs'.
   bool compressed = false;
   Bytes batches;  // A packed list of LandingBatch.
-  HARBOR_FIELDS(route, stream, lag_ms, compressed, batches);
+  Round round;
+  HARBOR_FIELDS(route, stream, lag_ms, compressed, batches, round);
 };
 
 // While its batches land, a source tells the sink now and then what they would have.

@@ -27,7 +27,7 @@ Task<Landed> LandFromPeer(Lander& lander, Land message) {
   const Instant arrived_at = Now();
   std::vector<Future<>> receipts;
   for (LandingBatch& batch : BatchesIn(message)) {
-    receipts.push_back(lander.Take(CheckedPieceOf(std::move(batch))));
+    receipts.push_back(lander.Take(CheckedPieceOf(std::move(batch)), message.round));
   }
   if (!std::ranges::all_of(receipts, &Future<>::ready)) {
     lander.NoteLag(1ms * std::clamp<int64_t>(message.lag_ms, 0, 1 << 30));

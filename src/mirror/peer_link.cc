@@ -183,6 +183,7 @@ Instant PeerLink::NextTick(Duration interval) {
   const Duration date = cluster_.clock().FineSteady() + 1ms * cluster_.clock().DateLeadMs();
   const Instant next = Now() + interval - date % interval;
   tick_ = next < tick_ + interval / 2 ? next + interval : next;
+  bundler_.ExpectRound(Round::Of(date + (tick_ - Now()) + interval / 2, interval), tick_);
   return tick_;
 }
 

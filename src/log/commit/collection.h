@@ -1,5 +1,6 @@
 #pragma once
 
+#include "log/commit/rounds.h"
 // What passes between a log's owner and the owners of its landing streams, the landers.
 
 #include "cluster/members/cluster.h"
@@ -39,7 +40,8 @@ struct AppendPieces {
   LogId stream{};
   NodeId sender{};
   std::vector<NewPiece> batches;
-  HARBOR_FIELDS(stream, sender, batches);
+  Round round;
+  HARBOR_FIELDS(stream, sender, batches, round);
 };
 
 struct Collected {

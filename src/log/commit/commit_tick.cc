@@ -18,6 +18,11 @@ constexpr Duration kLongestStretched = 16ms;
 constexpr int kMostQuietCommits = 3;
 constexpr int kShortBatches = 128;
 
+Instant NextSiteTick(Duration period, Duration site_ahead) {
+  const Instant now = Now();
+  return now + period - (now.time_since_epoch() + site_ahead) % period;
+}
+
 }  // namespace
 
 CommitTick::CommitTick(Duration shortest, std::shared_ptr<Load> load)
@@ -38,6 +43,7 @@ void CommitTick::NoteOverlap(bool during_commit) {
 void CommitTick::NoteBatch(size_t bytes) {
   was_full_ = bytes >= kEnoughBytes;
   last_batch_ = Now();
+  load_->steady_period = stretched() ? Period() : 0s;
   const std::optional<Instant> tick = std::exchange(due_, std::nullopt);
   if (tick && std::exchange(load_->last_tick, tick) == tick) return;
   if (load_->short_batches > 0) --load_->short_batches;
@@ -70,7 +76,7 @@ Duration CommitTick::Period() const {
 
 Instant CommitTick::Due(size_t waiting_bytes) {
   if (load_->paced_batches == 0 || shortest_ == 0s) return {};
-  if (!due_) due_ = NextTick(Period());
+  if (!due_) due_ = NextSiteTick(Period(), load_->site_ahead);
   return waiting_bytes < kEnoughBytes ? *due_ : std::min(*due_, last_batch_ + shortest_);
 }
 

@@ -8,7 +8,7 @@
 namespace harbor {
 
 // When a log's next small commit may start. A commit costs much the same whatever its size, so
-// while writes overlap they wait for a tick of the node's clock, which all of its logs share. The
+// while writes overlap they wait for a tick of the site's clock, which all of its logs share. The
 // tick stretches as commits get slower, but only for clients that do not wait for their replies.
 // A lone client is never held back. See journal/commit-tick.md.
 class CommitTick {
@@ -24,6 +24,8 @@ class CommitTick {
     int short_batches = 0;  // To go, before the tick may stretch again.
     std::optional<Instant> fetched_at;
     std::optional<Instant> last_tick;  // The batches of one tick count as one.
+    Duration site_ahead{};             // The site's time less this machine's.
+    Duration steady_period{};          // Of the last batch, if the next is likely on the next tick.
   };
 
   explicit CommitTick(Duration shortest, std::shared_ptr<Load> load = std::make_shared<Load>());

@@ -136,6 +136,15 @@ TEST_F(Committing, LogsThatOverlapShareATickThatFollowsTheLoad) {
   EXPECT_EQ(other.Due(1), due);
 }
 
+TEST_F(Committing, TicksFallOnTheSitesTimeWheneverTheMachineBooted) {
+  const auto load = std::make_shared<CommitTick::Load>();
+  load->site_ahead = 3h + 1234us;
+  CommitTick tick(1ms, load);
+  RunBatches(tick, 200, 2500us);
+  EXPECT_EQ((tick.Due(1).time_since_epoch() + load->site_ahead) % 8ms, 0s);
+  EXPECT_LE(tick.Due(1), Now() + 8ms);
+}
+
 TEST_F(Committing, AQuietLogKeepsTheTickOfItsBusyNode) {
   const auto load = std::make_shared<CommitTick::Load>();
   std::deque<CommitTick> logs;

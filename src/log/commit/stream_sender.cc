@@ -10,6 +10,8 @@ namespace {
 
 constexpr CallOptions kAppendCall{Priority::kCommit, 2s};
 constexpr Duration kFailedFor = 100ms;
+// Moving the tick splits the node's logs for once, so it ignores less.
+constexpr Duration kPhaseNoise = 100us;
 // A batch that just misses one commit, and then meets a slow sync, takes about this much longer.
 constexpr Duration kLeastMargin = 8ms;
 // When both streams are late, the disks most likely are. Every log's own commit would add to that.
@@ -115,6 +117,10 @@ Task<> StreamSender::Deliver(LogId stream) {
 
 Task<Appended> StreamSender::Call(LogId stream, const Parcels& parcels) {
   AppendPieces request{stream, cluster_.self()};
+  const Duration site_ahead = cluster_.clock().FineSteady() - Now().time_since_epoch();
+  request.round = Round::Of(Now().time_since_epoch() + load_->site_ahead, load_->steady_period);
+  if (std::chrono::abs(site_ahead - load_->site_ahead) > kPhaseNoise)
+    load_->site_ahead = site_ahead;
   request.batches.reserve(parcels.size());
   for (const auto& parcel : parcels) {
     request.batches.push_back(parcel->batch);

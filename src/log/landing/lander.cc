@@ -21,13 +21,6 @@ constexpr Duration kCompleteInterval = 2s;
 // For repair to find out whether an extent that could not be read is lost.
 constexpr Duration kSurveyTime = 1s;
 
-template <class Writer>
-Task<> AwaitThoseDue(const ArrivalsOf<Writer>& arrivals, Instant first, Signal& arrived) {
-  while (Now() < first + arrivals.most_late() && arrivals.AwaitsMore(first)) {
-    co_await arrived.Wait(first + arrivals.most_late());
-  }
-}
-
 }  // namespace
 
 Task<std::unique_ptr<Lander>> Lander::Open(LogContext& context, Repairer& repairer,
@@ -127,9 +120,9 @@ std::optional<Error> Lander::WhyNotTake(const NewPiece& batch) {
   return std::nullopt;
 }
 
-Future<> Lander::Take(NewPiece batch) {
+Future<> Lander::Take(NewPiece batch, Round round) {
   const Future<> receipt = Enqueue(std::move(batch));
-  if (!receipt.ready()) from_peers_.Note(waiting_.back().piece.log, waiting_.back().arrived_at);
+  if (!receipt.ready()) from_peers_.Note(waiting_.back().piece.log, round, Now());
   return receipt;
 }
 
@@ -140,7 +133,7 @@ Task<Appended> Lander::Append(AppendPieces request) {
     hold_.Free(batch.piece.log, batch.piece.grant, batch.stored, Now());
     receipts.push_back(Enqueue(std::move(batch)));
   }
-  from_owners_.Note(request.sender, Now());
+  from_owners_.Note(request.sender, request.round, Now());
   Appended answer;
   for (uint32_t i = 0; i < receipts.size(); ++i) {
     if (!(co_await receipts[i].Outcome()).ok()) answer.refused.push_back(i);
@@ -153,7 +146,7 @@ Future<> Lander::Enqueue(NewPiece batch) {
     return Failed<Done>(refusal->fault(), refusal->what());
   if (batch.has_effects) last_change_ = writer->end().position + 2;
   waiting_bytes_ += batch.piece.chunk.bytes.size() + sizeof(Waiting);
-  waiting_.push_back({std::move(batch.piece), batch.term, Now()});
+  waiting_.push_back({std::move(batch.piece), batch.term});
   arrived_.Notify();
   return waiting_.back().receipt.future();
 }
@@ -183,30 +176,30 @@ Task<> Lander::CommitBatches() {
     while (waiting_.empty()) {
       co_await arrived_.Wait();
     }
-    const Instant first = waiting_.front().arrived_at;
-    co_await AwaitThoseDue(from_owners_, first, arrived_);
-    co_await AwaitThoseDue(from_peers_, first, arrived_);
-    while (!waiting_.empty()) {
-      const auto turn = co_await committing_.Lock();
-      std::vector<Piece> pieces;
-      for (size_t bytes = 0; pieces.size() < waiting_.size() && bytes < kRecordBytes;) {
-        pieces.push_back(std::move(waiting_[pieces.size()].piece));
-        bytes += pieces.back().chunk.bytes.size() + sizeof(Piece);
-      }
-      const Position record = co_await Commit(pieces);
-      for (Piece& piece : pieces) {
-        // A revocation that came meanwhile has not waited for this commit.
-        if (hold_.IsOpen(piece.log, piece.grant, waiting_.front().term)) {
-          waiting_.front().receipt.Set(Done{});
-        } else {
-          waiting_.front().receipt.Set(Error(Fault::kRefused, "the grant was closed"));
-        }
-        waiting_.pop_front();
-        waiting_bytes_ -= piece.chunk.bytes.size() + sizeof(Waiting);
-        hold_.Add(std::move(piece), record);
-      }
-      held_more_.Notify();
+    if (const Instant due = std::max(from_owners_.AwaitsUntil(), from_peers_.AwaitsUntil());
+        Now() < due && waiting_bytes_ < kRecordBytes) {
+      co_await arrived_.Wait(due);
+      continue;
     }
+    const auto turn = co_await committing_.Lock();
+    std::vector<Piece> pieces;
+    for (size_t bytes = 0; pieces.size() < waiting_.size() && bytes < kRecordBytes;) {
+      pieces.push_back(std::move(waiting_[pieces.size()].piece));
+      bytes += pieces.back().chunk.bytes.size() + sizeof(Piece);
+    }
+    const Position record = co_await Commit(pieces);
+    for (Piece& piece : pieces) {
+      // A revocation that came meanwhile has not waited for this commit.
+      if (hold_.IsOpen(piece.log, piece.grant, waiting_.front().term)) {
+        waiting_.front().receipt.Set(Done{});
+      } else {
+        waiting_.front().receipt.Set(Error(Fault::kRefused, "the grant was closed"));
+      }
+      waiting_.pop_front();
+      waiting_bytes_ -= piece.chunk.bytes.size() + sizeof(Waiting);
+      hold_.Add(std::move(piece), record);
+    }
+    held_more_.Notify();
   }
 }
 

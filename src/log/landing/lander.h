@@ -3,7 +3,6 @@
 #include "log/landing/found_pieces.h"
 #include "log/landing/landing_hold.h"
 #include "log/owner/log_store.h"
-#include "storage/blocks/arrivals.h"
 
 namespace harbor {
 
@@ -17,7 +16,7 @@ class Lander : public LogStore {
 
   // Succeeds once the piece is committed, if its grant is still open then. kRefused: it is not open
   // here. kUnavailable: too much is held. A piece that fails may have been committed all the same.
-  Future<> Take(NewPiece batch);
+  Future<> Take(NewPiece batch, Round round = {});
   // Takes each. It uses the lander only until it first waits.
   Task<Appended> Append(AppendPieces request);
   Future<Collected> Answer(Collect request);
@@ -34,7 +33,6 @@ class Lander : public LogStore {
   struct Waiting {
     Piece piece;
     TermId term{};
-    Instant arrived_at{};
     Promise<> receipt;
   };
 
@@ -55,8 +53,8 @@ class Lander : public LogStore {
   LandingHold hold_;
   std::vector<Piece> unsure_;  // Below full width, those that are on too few disks.
   std::deque<Waiting> waiting_;
-  Arrivals from_peers_{3ms};
-  ArrivalsOf<NodeId> from_owners_{1ms};
+  Rounds<LogId> from_peers_;
+  Rounds<NodeId> from_owners_;
   size_t waiting_bytes_ = 0;
   Position last_change_ = 0;
   Duration worst_lag_{};
