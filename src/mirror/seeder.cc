@@ -58,7 +58,7 @@ void AddPast(SeedRows& first, const DirectoryState& state) {
 }  // namespace
 
 void CheckWhole(const OpenLog& open_log, Position position) {
-  if (!IsWhole(open_log.state(), position)) {
+  if (!MayBeShown(open_log.state(), position)) {
     Fail(Fault::kUnavailable, "this copy is itself being seeded");
   }
 }

@@ -37,16 +37,15 @@ struct Cuts {
 
 class MomentSearch {
  public:
-  MomentSearch(Site& site, std::optional<LogId> only) : site_(site), only_(only) {}
+  MomentSearch(AskForCut ask, std::optional<LogId> only) : ask_(std::move(ask)), only_(only) {}
 
-  Task<Cuts> Run(PastTime time) {
+  Task<Cuts> Run(uint32_t count, PastTime time) {
     const Instant began = Now();
-    co_await site_.Refresh();
-    std::vector<LogId> logs(site_.settings().logs);
+    std::vector<LogId> logs(count);
     std::ranges::generate(logs, [log = 0u]() mutable { return LogId{log++}; });
     const Cuts rough = co_await ForEachOf(logs, [&](size_t i) {
-      if (time.date_ms) return Ask({logs[i], CutLog::By::kDate, *time.date_ms});
-      return Ask({logs[i], CutLog::By::kAge, (time.age.value() + Now() - began) / 1ms});
+      if (time.date_ms) return ask_({logs[i], CutLog::By::kDate, *time.date_ms});
+      return ask_({logs[i], CutLog::By::kAge, (time.age.value() + Now() - began) / 1ms});
     });
     // Logs put a date or an age some milliseconds apart, so one of them names the steady time.
     const LogCut reference = Reference(rough.cuts);
@@ -58,11 +57,6 @@ class MomentSearch {
 
  private:
   bool Needs(LogId log) const { return !only_ || log == *only_; }
-
-  Task<LogCut> Ask(CutLog request) {
-    if (Needs(request.log)) return site_.CallOwner(request, kCutCall);
-    return site_.CallOwner(request, kBriefCall, 0s);
-  }
 
   Task<Cuts> ForEachOf(const std::vector<LogId>& logs, std::function<Task<LogCut>(size_t)> cut) {
     auto outcomes = co_await ForEach<LogCut>(logs.size(), Site::kParallel, std::move(cut));
@@ -98,15 +92,15 @@ class MomentSearch {
     if (!ShareSteadyTime(clock, reference.dropped.term)) co_return cut;
     const WallMs steady_ms = reference.time_ms - clock.lead_ms;
     if (ShareSteadyTime(cut.kept.term, clock) && cut.kept.steady_ms() > steady_ms) {
-      cut = co_await Ask({log, CutLog::By::kLogTime, steady_ms + cut.kept.term.lead_ms});
+      cut = co_await ask_({log, CutLog::By::kLogTime, steady_ms + cut.kept.term.lead_ms});
     } else if (ShareSteadyTime(cut.dropped.term, clock) && cut.dropped.steady_ms() <= steady_ms) {
-      cut = co_await Ask({log, CutLog::By::kLogTime, steady_ms + cut.dropped.term.lead_ms});
+      cut = co_await ask_({log, CutLog::By::kLogTime, steady_ms + cut.dropped.term.lead_ms});
     }
     if (ShareSteadyTime(cut.kept.term, clock)) cut.time_ms = steady_ms + cut.kept.term.lead_ms;
     co_return cut;
   }
 
-  Site& site_;
+  const AskForCut ask_;
   const std::optional<LogId> only_;
 };
 
@@ -139,12 +133,25 @@ Task<PastMoment> FindPresent(Site& site) {
   co_return ends;
 }
 
+// An age counts from before this.
+Task<> RefreshFor(Site& site, PastTime& time) {
+  const Instant began = Now();
+  co_await site.Refresh();
+  if (time.age) *time.age += Now() - began;
+}
+
 }  // namespace
 
 Task<PastMoment> FindPastMoment(Site& site, PastTime time) {
   if (!time.date_ms && !time.age) co_return co_await FindPresent(site);
-  MomentSearch search(site, std::nullopt);
-  const Cuts found = co_await search.Run(time);
+  co_await RefreshFor(site, time);
+  const auto ask = [&site](CutLog request) { return site.CallOwner(request, kCutCall); };
+  co_return co_await FindMomentAmong(site.settings().logs, ask, time);
+}
+
+Task<PastMoment> FindMomentAmong(uint32_t logs, AskForCut ask, PastTime time) {
+  MomentSearch search(std::move(ask), std::nullopt);
+  const Cuts found = co_await search.Run(logs, time);
   PastMoment moment{time.date_ms.value_or(found.cuts[0].date_ms())};
   std::ranges::transform(found.cuts, std::back_inserter(moment.points), &LogCut::point);
   for (const LogCut& cut : found.cuts) {
@@ -154,8 +161,13 @@ Task<PastMoment> FindPastMoment(Site& site, PastTime time) {
 }
 
 Task<LogCut> FindPastCut(Site& site, PastTime time, LogId log) {
-  MomentSearch search(site, log);
-  const Cuts found = co_await search.Run(time);
+  co_await RefreshFor(site, time);
+  const auto ask = [&site, log](CutLog request) {
+    if (request.log == log) return site.CallOwner(request, kCutCall);
+    return site.CallOwner(request, kBriefCall, 0s);
+  };
+  MomentSearch search(ask, log);
+  const Cuts found = co_await search.Run(site.settings().logs, time);
   co_return found.cuts[std::ranges::find(found.logs, log) - found.logs.begin()];
 }
 

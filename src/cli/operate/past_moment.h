@@ -31,6 +31,10 @@ struct PastMoment {
 // some log no longer has it. Nothing is pinned, so a log may yet fail to give the state.
 Task<PastMoment> FindPastMoment(Site& site, PastTime time);
 
+// The same for a date, among so many logs that are no site's.
+using AskForCut = std::function<Task<LogCut>(CutLog)>;
+Task<PastMoment> FindMomentAmong(uint32_t logs, AskForCut ask, PastTime time);
+
 // The same moment in one log. It does without other logs that cannot answer.
 Task<LogCut> FindPastCut(Site& site, PastTime time, LogId log);
 

@@ -40,8 +40,15 @@ class Site {
   template <class Request>
   Task<typename Request::Reply> CallOwner(Request request, CallOptions options = {},
                                           Duration patience = kPatience) {
+    const LogId log = request.log;
+    return CallOwnerOf(log, std::move(request), options, patience);
+  }
+  // The same, for a request that names its log in another way.
+  template <class Request>
+  Task<typename Request::Reply> CallOwnerOf(LogId log, Request request, CallOptions options = {},
+                                            Duration patience = kPatience) {
     const Bytes reply =
-        co_await SendToOwner(request.log, Request::kMethod, Pack(request), options, patience);
+        co_await SendToOwner(log, Request::kMethod, Pack(request), options, patience);
     co_return Unpack<typename Request::Reply>(reply);
   }
 

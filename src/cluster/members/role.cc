@@ -7,9 +7,9 @@
 namespace harbor {
 namespace {
 
-constexpr auto kNames =
-    std::to_array<std::string_view>({"standby", "primary", "founding", "pausing", "deposed",
-                                     "rebuilt", "promoting", "cutting", "going-back", "branch"});
+constexpr auto kNames = std::to_array<std::string_view>(
+    {"standby", "primary", "founding", "pausing", "deposed", "rebuilt", "promoting", "cutting",
+     "going-back", "branch", "restoring"});
 static_assert(kNames.size() == std::variant_size_v<RoleState::State>);
 
 template <size_t kIndex = 0>
@@ -53,7 +53,7 @@ RoleState RoleState::OfEarlierRelease(Role role, WallMs cut_ms) {
 }
 
 Role RoleState::shown() const {
-  if (Is<roles::Standby>()) return Role::kStandby;
+  if (Is<roles::Standby>() || Is<roles::Restoring>()) return Role::kStandby;
   const bool leads = Is<roles::Primary>() || Is<roles::Founding>() || Is<roles::Branch>();
   return leads ? Role::kPrimary : Role::kDeposed;
 }

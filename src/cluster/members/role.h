@@ -20,6 +20,11 @@ namespace roles {
 
 // Takes entries from a source.
 struct Standby : Empty {};
+// So does this, but only from `harbor backup restore`. It serves and ships nothing.
+struct Restoring {
+  uint64_t plan = 0;  // A digest of where each log is to end, so that no two plans are mixed.
+  HARBOR_FIELDS(plan);
+};
 // Takes writes from clients.
 struct Primary : Empty {};
 // So does this, but it is only ever a log's role, and never a cluster's. See Settings::OfLog.
@@ -71,7 +76,7 @@ class RoleState {
   // The index is stored, so add states at the end.
   using State = std::variant<roles::Standby, roles::Primary, roles::Founding, roles::Pausing,
                              roles::Deposed, roles::Rebuilt, roles::Promoting, roles::Cutting,
-                             roles::GoingBack, roles::Branch>;
+                             roles::GoingBack, roles::Branch, roles::Restoring>;
 
   RoleState() = default;
   // The plain state of that name.

@@ -14,6 +14,7 @@ using roles::Pausing;
 using roles::Primary;
 using roles::Promoting;
 using roles::Rebuilt;
+using roles::Restoring;
 using roles::Standby;
 
 template <class... States>
@@ -95,7 +96,7 @@ void Apply(Settings& settings, const events::Join& event) {
 }
 
 void Apply(Settings& settings, const events::Close& event) {
-  Require(!IsIn<Primary, Founding>(settings), settings, "be promoted");
+  Require(!IsIn<Primary, Founding, Restoring>(settings), settings, "be promoted");
   if (IsIn<Standby>(settings)) Enter(settings, Promoting{});
   if (!event.keeps_cut) GiveUpCut(settings);
 }
@@ -116,17 +117,21 @@ void Apply(Settings& settings, const events::GoBack& /*event*/) {
   Enter(settings, GoingBack{settings.role.cut_ms()});
 }
 
-void Apply(Settings& settings, const events::Crown& event) {
-  // The step may be sent again.
-  if (settings.TakesWrites()) return;
-  Require(!IsIn<Founding, Cutting>(settings), settings, "become the primary");
-  Reign reign = Outranking(settings.role.reserved(), event.reign);
+void BeginReign(Settings& settings, Reign reign) {
+  reign = Outranking(settings.role.reserved(), reign);
   if (!reign.IsForeignTo(settings.followed)) reign = Outranking(settings.followed, reign);
   reign.era = std::max(reign.era, settings.era + 1);
   Enter(settings, Primary{});
   Follow(settings, reign, settings.name);
   settings.era = reign.era;
   settings.unseen.clear();
+}
+
+void Apply(Settings& settings, const events::Crown& event) {
+  // The step may be sent again.
+  if (settings.TakesWrites()) return;
+  Require(!IsIn<Founding, Cutting, Restoring>(settings), settings, "become the primary");
+  BeginReign(settings, event.reign);
 }
 
 void Apply(Settings& settings, const events::Insist& /*event*/) {
@@ -154,7 +159,7 @@ void Apply(Settings& settings, const events::StepDown& event) {
 }
 
 void Apply(Settings& settings, const events::Yield& event) {
-  Require(!IsIn<Founding>(settings), settings, "rejoin");
+  Require(!IsIn<Founding, Restoring>(settings), settings, "rejoin");
   if (settings.followed.Supersedes(event.reign)) {
     Fail(Fault::kRefused, "{} has seen a later promotion than {}", settings.name, event.leader);
   }
@@ -170,6 +175,24 @@ void Apply(Settings& settings, const events::Rejoin& /*event*/) {
 
 void Apply(Settings& settings, const events::Recover& /*event*/) {
   if (IsIn<Pausing>(settings)) Enter(settings, Deposed{});
+}
+
+bool IsRestoring(const Settings& settings, uint64_t plan) {
+  const auto* restoring = settings.role.As<Restoring>();
+  return restoring != nullptr && restoring->plan == plan;
+}
+
+void Apply(Settings& settings, const events::Restore& event) {
+  if (IsRestoring(settings, event.plan)) return;
+  const bool is_new = settings.era == 0 && settings.followed.empty() && settings.peers.empty();
+  Require(IsIn<Standby>(settings) && is_new, settings, "begin this restore");
+  Enter(settings, Restoring{event.plan});
+  Follow(settings, {settings.id, event.reign.era, event.reign.stamp}, "");
+}
+
+void Apply(Settings& settings, const events::Restored& event) {
+  Require(IsRestoring(settings, event.plan), settings, "finish this restore");
+  BeginReign(settings, {settings.id, event.reign.era, event.reign.stamp});
 }
 
 void CheckInvariants(const Settings& before, const Settings& after) {

@@ -9,6 +9,8 @@
 // 3. A primary never becomes a standby without first being frozen.
 // 4. A cluster that may have dropped entries stays marked so until it is a primary or a standby.
 // 5. News of another history changes nothing.
+// 6. A restore begins only in a standby that has never followed or led, and that has no peer. It
+//    founds a history of its own, and ends only by Restored. See testkit/model/backup.pml.
 
 #include "cluster/members/settings.h"
 
@@ -81,6 +83,16 @@ struct Yield {
 struct Rejoin {};
 // `recover` has taken the settings from the logs, so a pause that they tell of may be long over.
 struct Recover {};
+// `backup restore` is about to load entries, of which the latest were written in that reign.
+struct Restore {
+  uint64_t plan = 0;
+  Reign reign;
+};
+// `backup restore` has seen every log end where the plan has it. As Crown.
+struct Restored {
+  uint64_t plan = 0;
+  Reign reign;
+};
 
 }  // namespace role_events
 
@@ -89,7 +101,8 @@ using RoleEvent =
                  role_events::Join, role_events::Close, role_events::Reopen, role_events::ChooseCut,
                  role_events::GoBack, role_events::Crown, role_events::Insist, role_events::Pause,
                  role_events::Resume, role_events::StepDown, role_events::Yield,
-                 role_events::Rejoin, role_events::Recover>;
+                 role_events::Rejoin, role_events::Recover, role_events::Restore,
+                 role_events::Restored>;
 
 // The settings after `event`. Throws kRefused.
 [[nodiscard]] Settings Transition(const Settings& before, const RoleEvent& event);

@@ -21,6 +21,7 @@ const Reign kForeign{ClusterId{8}, 9, 90};
 Settings In(RoleState::State state) {
   Settings settings{.id = kOwn, .name = "own", .role = RoleState(std::move(state)), .era = 3};
   settings.followed = kKnown;
+  if (settings.role.Is<roles::Restoring>()) settings.followed.founder = kOwn;
   if (!settings.role.Is<roles::Founding>()) return settings;
   settings.era = 1;
   settings.followed = {};
@@ -30,7 +31,8 @@ Settings In(RoleState::State state) {
 std::vector<Settings> EveryState() {
   return {In(roles::Standby{}),     In(roles::Primary{}),  In(roles::Founding{{"dr"}}),
           In(roles::Pausing{"dr"}), In(roles::Deposed{}),  In(roles::Rebuilt{"dr"}),
-          In(roles::Promoting{}),   In(roles::Cutting{5}), In(roles::GoingBack{5})};
+          In(roles::Promoting{}),   In(roles::Cutting{5}), In(roles::GoingBack{5}),
+          In(roles::Restoring{9})};
 }
 
 struct Row {
@@ -41,31 +43,35 @@ struct Row {
 
 // clang-format off
 const std::vector<Row> kTable = {
-  //                                 standby   primary founding pausing    deposed    rebuilt    promoting  cutting    going-back
-  {events::Create{{"dr"}},          "=         =       =        =          =          =          =          =          ="},
-  {events::Vouch{"dr"},             "=         =       primary  =          =          =          =          =          ="},
-  {events::Vouch{"far"},            "=         =       =        =          =          =          =          =          ="},
-  {events::Replace{"dr", kForeign}, "=         =       standby  =          =          =          =          =          ="},
-  {events::Hear{kLater, "dr"},      "=         deposed =        deposed    =          =          =          =          ="},
-  {events::Hear{kKnown, "dr"},      "=         =       =        =          =          =          =          =          ="},
-  {events::Hear{kEarlier, "dr"},    "=         =       =        =          =          =          =          =          ="},
-  {events::Hear{kForeign, "dr"},    "=         =       =        =          =          =          =          =          ="},
-  {events::Join{kLater, "dr"},      "=         =       =        =          =          =          =          =          ="},
-  {events::Close{true},             "promoting -       -        =          =          =          =          =          ="},
-  {events::Close{false},            "promoting -       -        =          =          =          =          deposed    ="},
-  {events::Reopen{},                "-         -       -        -          -          -          standby    -          -"},
-  {events::ChooseCut{6},            "-         -       -        cutting    cutting    cutting    cutting    =          ="},
-  {events::GoBack{},                "-         -       -        going-back going-back going-back going-back going-back ="},
-  {events::Crown{kLater},           "primary   =       -        primary    primary    primary    primary    -          primary"},
-  {events::Insist{},                "-         =       primary  -          -          -          -          -          -"},
-  {events::Pause{"dr", kReserved},  "-         pausing -        =          -          -          -          -          -"},
-  {events::Pause{"far", kReserved}, "-         pausing -        -          -          -          -          -          -"},
-  {events::Resume{},                "-         =       -        primary    -          -          -          -          -"},
-  {events::StepDown{kLater, "dr"},  "-         -       -        standby    standby    standby    standby    standby    standby"},
-  {events::Yield{kLater, "dr"},     "deposed   deposed -        deposed    =          =          deposed    deposed    ="},
-  {events::Yield{kEarlier, "dr"},   "-         -       -        -          -          -          -          -          -"},
-  {events::Rejoin{},                "-         -       -        -          -          -          -          -          standby"},
-  {events::Recover{},               "=         =       =        deposed    =          =          =          =          ="},
+  //                                 standby   primary founding pausing    deposed    rebuilt    promoting  cutting    going-back restoring
+  {events::Create{{"dr"}},          "=         =       =        =          =          =          =          =          =          ="},
+  {events::Vouch{"dr"},             "=         =       primary  =          =          =          =          =          =          ="},
+  {events::Vouch{"far"},            "=         =       =        =          =          =          =          =          =          ="},
+  {events::Replace{"dr", kForeign}, "=         =       standby  =          =          =          =          =          =          ="},
+  {events::Hear{kLater, "dr"},      "=         deposed =        deposed    =          =          =          =          =          ="},
+  {events::Hear{kKnown, "dr"},      "=         =       =        =          =          =          =          =          =          ="},
+  {events::Hear{kEarlier, "dr"},    "=         =       =        =          =          =          =          =          =          ="},
+  {events::Hear{kForeign, "dr"},    "=         =       =        =          =          =          =          =          =          ="},
+  {events::Join{kLater, "dr"},      "=         =       =        =          =          =          =          =          =          ="},
+  {events::Close{true},             "promoting -       -        =          =          =          =          =          =          -"},
+  {events::Close{false},            "promoting -       -        =          =          =          =          deposed    =          -"},
+  {events::Reopen{},                "-         -       -        -          -          -          standby    -          -          -"},
+  {events::ChooseCut{6},            "-         -       -        cutting    cutting    cutting    cutting    =          =          -"},
+  {events::GoBack{},                "-         -       -        going-back going-back going-back going-back going-back =          -"},
+  {events::Crown{kLater},           "primary   =       -        primary    primary    primary    primary    -          primary    -"},
+  {events::Insist{},                "-         =       primary  -          -          -          -          -          -          -"},
+  {events::Pause{"dr", kReserved},  "-         pausing -        =          -          -          -          -          -          -"},
+  {events::Pause{"far", kReserved}, "-         pausing -        -          -          -          -          -          -          -"},
+  {events::Resume{},                "-         =       -        primary    -          -          -          -          -          -"},
+  {events::StepDown{kLater, "dr"},  "-         -       -        standby    standby    standby    standby    standby    standby    -"},
+  {events::Yield{kLater, "dr"},     "deposed   deposed -        deposed    =          =          deposed    deposed    =          -"},
+  {events::Yield{kEarlier, "dr"},   "-         -       -        -          -          -          -          -          -          -"},
+  {events::Rejoin{},                "-         -       -        -          -          -          -          -          standby    -"},
+  {events::Recover{},               "=         =       =        deposed    =          =          =          =          =          ="},
+  {events::Restore{9, kKnown},      "-         -       -        -          -          -          -          -          -          ="},
+  {events::Restore{8, kKnown},      "-         -       -        -          -          -          -          -          -          -"},
+  {events::Restored{9, kLater},     "-         -       -        -          -          -          -          -          -          primary"},
+  {events::Restored{8, kLater},     "-         -       -        -          -          -          -          -          -          -"},
 };
 // clang-format on
 
@@ -129,6 +135,17 @@ TEST(RoleTransition, NewsOfAnotherHistoryChangesNothing) {
     EXPECT_FALSE(Changes(settings, events::Hear{kForeign, "drill"})) << settings.role.name();
     EXPECT_FALSE(Changes(settings, events::Join{kForeign, "drill"})) << settings.role.name();
   }
+}
+
+TEST(RoleTransition, ARestoreFoundsAHistoryInANewStandbyWithNoPeer) {
+  Settings settings{.id = kOwn, .peers = {{"dr"}}};
+  EXPECT_EQ(OutcomeOf(settings, events::Restore{9, kKnown}), "-");
+  settings.peers.clear();
+  settings = Transition(settings, events::Restore{9, kKnown});
+  EXPECT_TRUE(settings.TakesEntries());
+  EXPECT_FALSE(Changes(settings, events::Join{kLater, "dr"}));
+  settings = Transition(settings, events::Restored{9, kLater});
+  EXPECT_TRUE(settings.TakesWrites() && settings.followed.IsForeignTo(kKnown));
 }
 
 TEST(RoleTransition, ANewPrimaryAwaitsEveryPeer) {

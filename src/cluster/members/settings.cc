@@ -10,7 +10,7 @@ const Peer* Settings::FindPeer(std::string_view peer_name) const {
 }
 
 HistoryPolicy Settings::KeptHistory() const {
-  const bool has_stood_by = TakesEntries() || demotions > 0 || founder() != id;
+  const bool has_stood_by = role.Is<roles::Standby>() || demotions > 0 || founder() != id;
   return history.value_or(HistoryPolicy{.keep_ms = has_stood_by ? 24h / 1ms : 0});
 }
 

@@ -42,7 +42,7 @@ struct Settings {
 
   // Exactly one of these holds. Ask them, and do not compare roles.
   bool TakesWrites() const { return role.Is<roles::Primary>() || role.Is<roles::Branch>(); }
-  bool TakesEntries() const { return role.Is<roles::Standby>(); }      // From a source.
+  bool TakesEntries() const { return role.Is<roles::Standby>() || role.Is<roles::Restoring>(); }
   bool IsFrozen() const { return !TakesWrites() && !TakesEntries(); }  // It still ships.
   // Whether it is a primary that founds its history, or is about to.
   bool LeadsFirstEra() const { return role == Role::kPrimary && era == 1; }

@@ -197,6 +197,10 @@ uint64_t PosixDisk::FreeBytes() {
   return space.available;
 }
 
+std::shared_ptr<File> OpenFileToRead(const fs::path& path) {
+  return std::make_shared<PosixFile>(path, O_RDONLY);
+}
+
 Bytes ReadWholeFile(const fs::path& path) {
   PosixFile file(path, O_RDONLY);
   std::error_code error;

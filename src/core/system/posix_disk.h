@@ -30,7 +30,8 @@ class PosixDisk final : public Disk {
   int lock_ = -1;
 };
 
-// Throws kNotFound or kIo.
+// These throw kNotFound or kIo.
+std::shared_ptr<File> OpenFileToRead(const std::filesystem::path& path);
 Bytes ReadWholeFile(const std::filesystem::path& path);
 
 // Replaces the file atomically and durably. It has `mode` from its first moment, and keeps its

@@ -49,7 +49,7 @@ Task<std::optional<Position>> Executor::ReadIn(Credit& line, std::shared_ptr<Job
   const auto check_whole = [this](Position position) {
     // A copy with no entries is yet to be seeded, or was emptied for a new seed.
     const bool awaits_source = position == 0 && !directory_.state().settings.TakesWrites();
-    if (awaits_source || !IsWhole(directory_.state(), position)) {
+    if (awaits_source || !MayBeShown(directory_.state(), position)) {
       Fail(Fault::kUnavailable, "the log is being seeded");
     }
     const Term* term = directory_.state().history.At(position);

@@ -160,7 +160,7 @@ std::vector<Holder> DirectoryState::Apply(const Edit& edit) {
   if (edit.checkpoint) ApplyCheckpoint(*this, *edit.checkpoint, loose);
   if (edit.trim) ApplyTrim(*this, *edit.trim, loose);
   if (edit.forget) ApplyForgetting(*this, *edit.forget, loose);
-  if (edit.pin) ApplyPinning(*this, *edit.pin);
+  if (edit.pin) ApplyPinning(*this, *edit.pin, loose);
   if (edit.unpin) ApplyUnpinning(*this, *edit.unpin, loose);
   if (edit.rewind_to) rewind_to = edit.rewind_to;
   committed = std::max(committed, edit.committed);

@@ -86,4 +86,9 @@ inline bool IsWhole(const DirectoryState& state, Position last) {
   return !state.seed.copying && last >= state.seed.ready_at;
 }
 
+// A log that is being restored may stand at any time, so that is not enough to read or ship it.
+inline bool MayBeShown(const DirectoryState& state, Position last) {
+  return IsWhole(state, last) && !state.settings.role.Is<roles::Restoring>();
+}
+
 }  // namespace harbor

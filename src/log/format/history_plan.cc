@@ -16,6 +16,9 @@ constexpr int64_t kLongestMs = 6h / 1ms;
 // But each stretch has a copy of the manifest in the directory.
 constexpr int64_t kMostOfTheLongest = 28;
 
+constexpr int64_t kLongestHoldMs = 7 * 24h / 1ms;
+constexpr size_t kMostHolds = 8;
+
 // The newest is followed by the oldest checkpoint.
 Position EndOf(const DirectoryState& state, size_t stretch) {
   const std::deque<PastStretch>& all = state.past.stretches;
@@ -70,6 +73,23 @@ Forgetting PlanForgetting(const DirectoryState& state, int64_t now_ms, Pressure 
     }
   }
   return plan;
+}
+
+std::optional<Unpinning> PlanLapse(const DirectoryState& state, Pressure pressure) {
+  const Past& past = state.past;
+  const Position history_from = past.stretches.empty() ? UINT64_MAX : past.stretches.front().low;
+  std::multimap<Position, std::string> holds;
+  for (const auto& [name, pin] : past.pins) {
+    if (!pin.backup_ms) continue;
+    holds.emplace(pin.KeepsEntries() ? pin.kept_from : 0, name);
+    if (!pin.KeepsEntries()) continue;
+    const auto oldest = std::ranges::lower_bound(past.segments, pin.kept_from, {}, &Segment::last);
+    if (oldest == past.segments.end() || oldest->last >= history_from) continue;
+    const bool is_forgotten = state.trimmed.time_ms - oldest->last_time_ms > kLongestHoldMs;
+    if (is_forgotten || pressure != Pressure::kNone) return Unpinning{name, pin.kept_through + 1};
+  }
+  if (holds.size() <= kMostHolds) return std::nullopt;
+  return Unpinning{holds.begin()->second};
 }
 
 Forgetting PlanWithout(const DirectoryState& state, std::span<const CopyId> lost) {

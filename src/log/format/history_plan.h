@@ -21,6 +21,10 @@ bool BeginsStretch(const DirectoryState& state, int64_t now_ms);
 // Drops what is too old, and thins out the rest: the older a stretch, the longer it may be.
 Forgetting PlanForgetting(const DirectoryState& state, int64_t now_ms, Pressure pressure);
 
+// A hold that is to give way, if any is. One that keeps more than history does lets go of its
+// entries under any pressure, or once they span a week. The stalest of too many holds goes whole.
+std::optional<Unpinning> PlanLapse(const DirectoryState& state, Pressure pressure);
+
 // Drops the stretches that have any of these extents in their tables, and the segments among them.
 Forgetting PlanWithout(const DirectoryState& state, std::span<const CopyId> lost);
 

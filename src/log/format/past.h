@@ -7,6 +7,11 @@
 // 1. A pin is made in one edit, from what the directory holds when that applies, or not at all. Its
 //    files and entries then stay until it is released, whatever is trimmed or forgotten.
 // 2. Only a Forget shortens history, and only under the settings by which it was decided.
+//
+// A backup's pin is a *hold*: it has no files, and keeps all entries after its point. Invariants,
+// which testkit/model/backup.pml checks:
+// 3. A hold delays no trim, and what only holds keep is freed before the disks fill.
+// 4. No backup is right only because of a hold. One that finds entries gone takes a new base.
 
 #include <deque>
 
@@ -53,9 +58,11 @@ struct Pin {
   // readers check that it still has `at`. The files stay even if the log is emptied.
   Position kept_from = 0;
   Position kept_through = 0;
+  // Set in a hold: a date that its backup has reached, or 0. It is only shown.
+  std::optional<WallMs> backup_ms;
 
   bool KeepsEntries() const { return kept_from <= kept_through; }
-  HARBOR_FIELDS(at, low, files, kept_from, kept_through);
+  HARBOR_FIELDS(at, low, files, kept_from, kept_through, backup_ms);
 };
 
 struct Past {
@@ -96,12 +103,13 @@ struct Forgetting {
   HARBOR_FIELDS(settings_version, stretches, lost_segments);
 };
 
-// Void if the name is taken, or if the log cannot give the state at `at`.
+// Void if the name is taken, or if the log cannot give the state at `at`. A hold takes the place of
+// one with its name, and needs only the entries after `at`.
 struct Pinning {
   std::string name;
   LogPoint at;
-  bool follows = false;  // Also keeps all entries after `at`.
-  HARBOR_FIELDS(name, at, follows);
+  std::optional<WallMs> backup_ms;  // As in Pin.
+  HARBOR_FIELDS(name, at, backup_ms);
 };
 
 struct Unpinning {

@@ -7,6 +7,9 @@
 namespace harbor {
 namespace {
 
+// One more than this still fits, and so can let go of all.
+constexpr Position kEndless = UINT64_MAX - 1;
+
 bool IsNeeded(const Past& past, const Segment& segment) {
   // The entry at `low` is not replayed, but tells the time of that state.
   if (!past.stretches.empty() && segment.last >= past.stretches.front().low) return true;
@@ -98,16 +101,20 @@ void ApplyForgetting(DirectoryState& state, const Forgetting& forgetting, Loose&
   DropSegments(state, forgetting.lost_segments, loose);
 }
 
-void ApplyPinning(DirectoryState& state, const Pinning& pinning) {
+void ApplyPinning(DirectoryState& state, const Pinning& pinning, Loose& loose) {
   const auto [position, term] = pinning.at;
-  if (state.past.pins.contains(pinning.name) || state.rewind_to) return;
-  if (!state.history.Has(position, term)) return;
+  if (state.rewind_to || !state.history.Has(position, term)) return;
+  if (pinning.backup_ms) {
+    if (!KeepsEntries(state, position, kEndless)) return;
+    state.past.pins[pinning.name] = {pinning.at, 0, {}, position + 1, kEndless, pinning.backup_ms};
+    return DropSegments(state, {}, loose);
+  }
+  if (state.past.pins.contains(pinning.name)) return;
   std::optional<PastFiles> found = FilesFor(state, position);
-  const Position through = pinning.follows ? UINT64_MAX : position;
-  if (!found || !KeepsEntries(state, position, through)) return;
+  if (!found) return;
   Use(state, found->files);
   state.past.pins[pinning.name] = {pinning.at, found->low, std::move(found->files), found->low + 1,
-                                   through};
+                                   position};
 }
 
 void ApplyUnpinning(DirectoryState& state, const Unpinning& unpinning, Loose& loose) {

@@ -11,7 +11,7 @@ void RetireCheckpoints(DirectoryState& state, const Edit::Trim& trim, Loose& loo
 void RetireOldestSegment(DirectoryState& state, Loose& loose);
 
 void ApplyForgetting(DirectoryState& state, const Forgetting& forgetting, Loose& loose);
-void ApplyPinning(DirectoryState& state, const Pinning& pinning);
+void ApplyPinning(DirectoryState& state, const Pinning& pinning, Loose& loose);
 void ApplyUnpinning(DirectoryState& state, const Unpinning& unpinning, Loose& loose);
 
 }  // namespace harbor

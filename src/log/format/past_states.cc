@@ -94,6 +94,9 @@ PastUsage UsageOfPast(const DirectoryState& state, WallMs first_ms) {
     usage.bytes += table->size;
     usage.disk_bytes += table->size * code.width() / code.k;
   }
+  for (const auto& [name, pin] : state.past.pins) {
+    usage.backup_ms = std::max(usage.backup_ms, pin.backup_ms);
+  }
   if (state.checkpoints.empty()) return usage;
   Applied reach = Reach(state);
   usage.since = reach.position;

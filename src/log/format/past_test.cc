@@ -4,6 +4,7 @@
 #include <set>
 
 #include "log/format/directory_format.h"
+#include "log/format/history_plan.h"
 #include "log/format/past_states.h"
 
 namespace harbor {
@@ -56,6 +57,7 @@ class PastOfALog : public testing::Test {
     if (choice == 4) return Apply({.pin = Pinning{SomeName(), {SomeRecentPosition(), kTerm}}});
     if (choice == 5) return Apply({.unpin = Unpinning{SomeName()}});
     if (choice == 6) return Apply({.unpin = Unpinning{SomeName(), SomeRecentPosition()}});
+    if (choice == 10) return Apply({.pin = Pinning{"hold", {SomeRecentPosition(), kTerm}, 0}});
     if (choice > 9 || stretches.empty()) return;
     const Position high = stretches[random_() % stretches.size()].high.position;
     Apply({.forget = Forgetting{.stretches = {high}}});
@@ -80,7 +82,7 @@ class PastOfALog : public testing::Test {
       need(found.low, found.files, found.low + 1, end_);
     }
     for (const auto& [name, pin] : state_.past.pins) {
-      need(pin.low, pin.files, pin.kept_from, pin.kept_through);
+      need(pin.low, pin.files, pin.kept_from, std::min(pin.kept_through, end_));
     }
     if (const Segment* dates_it = FindPastSegment(state_, oldest.position);
         dates_it != nullptr && !stretches.empty()) {
@@ -132,29 +134,59 @@ TEST_F(PastOfALog, IsNotForgottenByADecisionUnderEarlierSettings) {
   EXPECT_FALSE(FilesFor(state_, 0));
 }
 
-TEST_F(PastOfALog, KeepsLaterEntriesForAPinThatFollows) {
+TEST_F(PastOfALog, KeepsLaterEntriesForAHold) {
   AddEntryAndCheckpoint();
-  Apply({.pin = Pinning{"backup", {1, kTerm}, true}});
+  Apply({.pin = Pinning{"backup", {1, kTerm}, 0}});
   for (int i = 0; i < 4; ++i) {
     AddEntryAndCheckpoint();
     Trim({});
   }
   EXPECT_TRUE(KeepsEntries(state_, 1, 5));
-  Apply({.unpin = Unpinning{"backup", 4}});
+  Apply({.pin = Pinning{"backup", {3, kTerm}, 30}});
+  // A delayed request cannot bring back what is gone.
+  Apply({.pin = Pinning{"backup", {2, kTerm}, 20}});
   EXPECT_FALSE(KeepsEntries(state_, 2, 5));
   EXPECT_TRUE(KeepsEntries(state_, 3, 5));
+  EXPECT_EQ(UsageOfPast(state_, 0).backup_ms, 30);
+}
+
+TEST_F(PastOfALog, GivesUpAHoldThatOutlastsHistoryUnderPressureOrAfterAWeek) {
+  AddEntryAndCheckpoint();
+  Apply({.pin = Pinning{"backup", {1, kTerm}, 10}});
+  AddEntryAndCheckpoint();
+  Trim(Remembering{});
+  EXPECT_FALSE(PlanLapse(state_, Pressure::kFull));
+  Apply({.forget = Forgetting{0, {0}}});
+  EXPECT_FALSE(PlanLapse(state_, Pressure::kNone));
+  EXPECT_TRUE(PlanLapse(state_, Pressure::kSome));
+  state_.trimmed.time_ms = 8 * 24h / 1ms;
+  Apply({.unpin = PlanLapse(state_, Pressure::kNone)});
+  EXPECT_TRUE(state_.past.segments.empty());
+  EXPECT_FALSE(PlanLapse(state_, Pressure::kFull));
+  EXPECT_EQ(UsageOfPast(state_, 0).backup_ms, 10);
+}
+
+TEST_F(PastOfALog, DropsTheStalestOfTooManyHolds) {
+  while (end_ < 9) {
+    EXPECT_FALSE(PlanLapse(state_, Pressure::kNone));
+    AddEntryAndCheckpoint();
+    Apply({.pin = Pinning{std::to_string(20 - end_), {end_, kTerm}, 0}});
+  }
+  Apply({.unpin = PlanLapse(state_, Pressure::kNone)});
+  EXPECT_FALSE(state_.past.pins.contains("19"));
 }
 
 TEST_F(PastOfALog, KeepsOnlyThePinnedFilesWhenEmptied) {
   AddEntryAndCheckpoint();
   AddEntryAndCheckpoint();
-  Apply({.pin = Pinning{"drill", {2, kTerm}, true}});
+  Apply({.pin = Pinning{"drill", {2, kTerm}}});
+  Apply({.pin = Pinning{"backup", {1, kTerm}, 0}});
   Trim(Remembering{});
   state_.Empty();
   Reload();
   const Pin& pin = state_.past.pins.at("drill");
   EXPECT_EQ(Pack(pin.files), files_at_[2]);
-  EXPECT_FALSE(pin.KeepsEntries());
+  EXPECT_FALSE(pin.KeepsEntries() || state_.past.pins.at("backup").KeepsEntries());
   EXPECT_TRUE(state_.past.stretches.empty());
   EXPECT_FALSE(state_.extents.empty());
   Apply({.unpin = Unpinning{"drill"}});

@@ -11,7 +11,8 @@ struct PastUsage {
   // The position from which every state can be read, and its date. That is empty if there is none.
   Position since = 0;
   std::optional<WallMs> since_ms;
-  HARBOR_FIELDS(bytes, disk_bytes, since, since_ms);
+  std::optional<WallMs> backup_ms;  // The latest of its holds', if it has any.
+  HARBOR_FIELDS(bytes, disk_bytes, since, since_ms, backup_ms);
 };
 
 }  // namespace harbor

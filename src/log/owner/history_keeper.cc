@@ -47,6 +47,16 @@ std::optional<Remembering> HistoryKeeper::WhatToRemember() const {
 }
 
 Task<> HistoryKeeper::Tidy() {
+  co_await TidyStretches();
+  if (directory_.state().past.pins.empty()) co_return;
+  while (std::optional<Unpinning> lapse = PlanLapse(directory_.state(), PressureNow())) {
+    spdlog::warn("log {} stops holding entries for a backup that has not fetched them",
+                 Raw(context_.claim.log()));
+    co_await directory_.Commit({.unpin = std::move(lapse)}).Get();
+  }
+}
+
+Task<> HistoryKeeper::TidyStretches() {
   const DirectoryState& state = directory_.state();
   if (state.past.stretches.empty()) co_return;
   Pressure pressure = PressureNow();

@@ -13,12 +13,13 @@ class HistoryKeeper {
 
   // For a trim that is decided now.
   std::optional<Remembering> WhatToRemember() const;
-  // Drops and thins out what is due.
+  // Drops and thins out what is due, of history and of what is held for backups.
   Task<> Tidy();
 
  private:
   RunningTime Clock() const;
   Pressure PressureNow() const;
+  Task<> TidyStretches();
 
   LogContext& context_;
   Directory& directory_;

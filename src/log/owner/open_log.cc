@@ -249,7 +249,7 @@ Task<> OpenLog::BindSettings() {
     Edit edit{.settings = context.cluster.settings().OfLog(id())};
     const Settings& bound = state().settings;
     const bool promoted = !bound.TakesWrites() || bound.era != edit.settings->era;
-    if (edit.settings->TakesWrites() && promoted && whole()) {
+    if (edit.settings->TakesWrites() && promoted && IsWhole(state(), entries.last())) {
       edit.term = NewTerm(*edit.settings, state().history, entries.last());
     }
     co_await directory->Commit(std::move(edit)).Get();

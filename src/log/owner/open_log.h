@@ -16,7 +16,7 @@ class OpenLog : public LogStore {
   OpenLog(LogContext& own_context, TakenOver taken, EngineFactory& engines, Repairer& repairer);
   ~OpenLog();
 
-  bool whole() const { return IsWhole(state(), entries.last()); }
+  bool whole() const { return MayBeShown(state(), entries.last()); }
   // The era of its last entry, or a later one in which it is the primary.
   uint64_t era() const;
 

@@ -158,7 +158,7 @@ Task<> Trimmer::TakeCheckpoint() {
 
 bool Trimmer::PrecedesCut(const Checkpoint& checkpoint) const {
   const DirectoryState& state = directory_.state();
-  if (!state.settings.TakesEntries()) return true;
+  if (!state.settings.role.Is<roles::Standby>()) return true;
   const View& view = context_.cluster.view();
   const Position position = checkpoint.high.position;
   if (const size_t log = Raw(context_.claim.log()); log < view.complete_spans.size()) {
