@@ -11,6 +11,7 @@
 #include "mirror/peer_addresses.h"
 #include "mirror/peer_landing.h"
 #include "mirror/recollection.h"
+#include "node/backup_requests.h"
 #include "node/guarded_writes.h"
 #include "node/key_changes.h"
 #include "node/key_requests.h"
@@ -349,6 +350,9 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   HandleInLog(server, host, AnswerCutLog);
   HandleInLog(server, host, AnswerPastRows);
   HandleInLog(server, host, AnswerPastEffects);
+  HandleInLog(server, host, AnswerReadBase);
+  HandleInLog(server, host, AnswerReadNewEntries);
+  HandleInLog(server, host, AnswerMoveHold);
   HandleInLog(server, host, AnswerWriteKeyParts);
   HandleInLog(server, host, AnswerReadKeyDigests);
   HandleInLog(server, host, ListChangesOf);

@@ -1,4 +1,4 @@
-harbor_layer(simulator USES load operate resp world)
+harbor_layer(simulator USES backup load operate resp world)
 add_executable(harbor_sim main.cc)
 target_link_libraries(harbor_sim PRIVATE simulator)
 if(NOT HARBOR_SANITIZE)

@@ -1,4 +1,4 @@
-harbor_layer(verbs USES operate status local chaos migrate collections)
+harbor_layer(verbs USES backup operate status local chaos migrate collections)
 
 # Verbs register themselves, so nothing refers to their object files.
 add_library(harbor_main OBJECT main.cc)

@@ -1,0 +1,1 @@
+harbor_layer(backup USES objects operate)

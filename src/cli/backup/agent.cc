@@ -1,0 +1,228 @@
+#include "cli/backup/agent.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cli/backup/chain_copier.h"
+#include "core/runtime/backoff.h"
+#include "core/runtime/promise.h"
+
+namespace harbor {
+namespace {
+
+constexpr size_t kBasesAtOnce = 16;
+constexpr size_t kLogsAtOnce = 64;
+// Logs that other agents copy may have been written so long after the last entry of any of these.
+constexpr Duration kHeartbeat = 1s;
+constexpr Duration kLongestSettling = 60s;
+// A chain may break while it is made.
+constexpr int kMostPasses = 3;
+
+class Agent {
+ public:
+  // The site's view must have been read.
+  Agent(Site& site, ObjectStore& store, const BackupOptions& options, Transfer& progress)
+      : logs_(RangeAmong(options.logs, site.settings().logs)),
+        has_all_logs_(logs_.size() == site.settings().logs),
+        every_(options.every.value_or(std::max<Duration>(10s, 10s * site.settings().logs / 128))),
+        new_base_after_(options.new_base_after),
+        progress_(progress),
+        writer_(store, {site.name(), site.settings().founder(), site.settings().logs}, logs_),
+        copier_(site, writer_, Crc32c(store.url()), options.bytes_per_second, progress) {}
+
+  Task<> Open() { return writer_.SaveAndLook(); }
+  Task<> RunOnce() { return FirstOf(CopyAll(), KeepSaving()); }
+  Task<> Follow() { return FirstOf(KeepCopyingBases(), KeepCopyingEntries(), KeepSaving()); }
+
+ private:
+  using Step = Task<> (ChainCopier::*)(LogId);
+
+  std::vector<LogId> LogsWhere(const std::function<bool(LogId)>& holds) const {
+    std::vector<LogId> logs;
+    for (size_t i = 0; i < logs_.size(); ++i) {
+      if (holds(logs_[i])) logs.push_back(logs_[i]);
+    }
+    return logs;
+  }
+
+  const Chain* Growing(LogId log) const {
+    const Chain* chain = copier_.Newest(log);
+    return chain != nullptr && chain->stage == Chain::Stage::kGrowing ? chain : nullptr;
+  }
+
+  std::vector<LogId> NeedingBases() const {
+    return LogsWhere([this](LogId log) {
+      const Chain* chain = Growing(log);
+      return chain == nullptr ||
+             (new_base_after_ &&
+              std::abs(chain->end_date_ms - chain->base.ready_date_ms) >= *new_base_after_ / 1ms);
+    });
+  }
+
+  // Yields the first error, after it has tried all.
+  Task<Result<>> ForLogs(std::vector<LogId> logs, Step step) {
+    const bool is_base = step == &ChainCopier::CopyBase;
+    const Transfer before = progress_;
+    const auto start = [&](size_t i) { return (copier_.*step)(logs[i]); };
+    auto outcomes =
+        co_await ForEach<void>(logs.size(), is_base ? kBasesAtOnce : kLogsAtOnce, start,
+                               progress_.Count(is_base ? "bases" : "logs", logs.size()));
+    // Bases go on beside the entries.
+    progress_.Count(before.counted, is_base ? 0 : before.total)(before.done);
+    const auto failed = std::ranges::find_if_not(outcomes, &Result<>::ok);
+    co_return failed == outcomes.end() ? Done{} : *failed;
+  }
+
+  Task<Result<>> CopyEntries() {
+    return ForLogs(LogsWhere([](LogId) { return true; }), &ChainCopier::CopyEntries);
+  }
+
+  Task<> CopyBases(Result<>& outcome) {
+    // Another agent may have gone on with a chain that seems broken here.
+    if (!NeedingBases().empty()) co_await writer_.SaveAndLook();
+    outcome = co_await ForLogs(NeedingBases(), &ChainCopier::CopyBase);
+  }
+
+  // A moment can be restored only if every log has an entry after it. So this goes on until all
+  // have passed the newest row or entry so far, or stand still.
+  Task<Result<>> Settle() {
+    WallMs goal_ms = 0;
+    for (const LogId log : LogsWhere(std::bind_front(&Agent::Growing, this))) {
+      goal_ms = std::max({goal_ms, Growing(log)->end_date_ms, Growing(log)->base.ready_date_ms});
+    }
+    goal_ms += 2 * Chain::kMarginMs + (has_all_logs_ ? 0 : kHeartbeat / 1ms);
+    const auto is_behind = [&](LogId log) {
+      const Chain* chain = Growing(log);
+      return chain != nullptr && !chain->is_still && chain->end_date_ms < goal_ms;
+    };
+    for (const Instant give_up = Now() + kLongestSettling;; co_await Sleep(200ms)) {
+      const Result<> copied = co_await ForLogs(LogsWhere(is_behind), &ChainCopier::CopyEntries);
+      if (!copied.ok() || LogsWhere(is_behind).empty()) co_return copied;
+      if (Now() < give_up) continue;
+      co_return Error(
+          Fault::kUnavailable,
+          fmt::format("log {} lags behind the others, so the newest times cannot be restored yet",
+                      Raw(LogsWhere(is_behind).front())));
+    }
+  }
+
+  Task<> Save() {
+    saved_at_ = Now();
+    co_await copier_.MoveHolds(co_await writer_.Save());
+  }
+
+  Task<> CopyAll() {
+    Result<> outcome = co_await CopyEntries();
+    for (int pass = 0; pass < kMostPasses; ++pass) {
+      Result<> bases = Done{};
+      co_await FirstOf(CopyBases(bases), KeepCopyingEntries());
+      new_base_after_.reset();
+      const Result<> settled = co_await Settle();
+      co_await Save();
+      if (outcome.ok()) outcome = bases.ok() ? settled : bases;
+      *outcome;
+      if (NeedingBases().empty()) co_return;
+    }
+    Fail(Fault::kUnavailable, "log {} drops its entries before its base is whole; free disk space",
+         Raw(NeedingBases().front()));
+  }
+
+  static void LogIfFailed(const Result<>& outcome) {
+    if (!outcome.ok()) spdlog::warn("{}; trying again", outcome.error().what());
+  }
+
+  Task<> KeepCopyingEntries() {
+    while (true) {
+      co_await Sleep(every_);
+      LogIfFailed(co_await CopyEntries());
+      co_await Save();
+    }
+  }
+
+  Task<> KeepCopyingBases() {
+    LogIfFailed(co_await CopyEntries());
+    for (Instant look_at = Now() + every_;; co_await Sleep(every_)) {
+      if (const Instant began = Now(); began >= look_at) {
+        co_await writer_.SaveAndLook();
+        look_at = Now() + 20 * (Now() - began);  // A large backup takes long to list.
+      }
+      if (!NeedingBases().empty()) {
+        Result<> bases = Done{};
+        co_await CopyBases(bases);
+        LogIfFailed(bases.ok() ? co_await Settle() : bases);
+      }
+      co_await Save();
+    }
+  }
+
+  // Bounds what a kill costs, if one step is long.
+  Task<> KeepSaving() {
+    while (true) {
+      co_await Sleep(every_);
+      if (Now() >= saved_at_ + 2 * every_) co_await Save();
+    }
+  }
+
+  const LogRange logs_;
+  const bool has_all_logs_;
+  const Duration every_;
+  std::optional<Duration> new_base_after_;
+  Transfer& progress_;
+  RoundWriter writer_;
+  ChainCopier copier_;
+  Instant saved_at_ = Now();
+};
+
+// Whether every log has a base, but some agents stopped before the others' were finished.
+bool LacksOnlyEntries(const BackupContents& contents) {
+  WallMs ready_ms = 0;
+  WallMs end_ms = INT64_MAX;
+  for (uint32_t log = 0; log < contents.source.value().logs; ++log) {
+    const Chain* chain = contents.Furthest(LogId{log});
+    if (chain == nullptr || chain->stage != Chain::Stage::kGrowing) return false;
+    if (chain->began != contents.chains.at(LogId{log}).rbegin()->first) return false;
+    ready_ms = std::max(ready_ms, chain->base.ready_date_ms);
+    end_ms = std::min(end_ms, chain->end_date_ms);
+  }
+  return end_ms < ready_ms + 2 * Chain::kMarginMs;
+}
+
+Task<BackupContents> RunAgent(Site& site, ObjectStore& store, BackupOptions options,
+                              Transfer& progress) {
+  co_await site.Refresh();
+  Agent agent(site, store, options, progress);
+  co_await agent.Open();
+  co_await agent.RunOnce();
+  co_return co_await ReadExistingContents(store);
+}
+
+Task<> FollowUntilFailure(Site& site, ObjectStore& store, BackupOptions options, Transfer& progress,
+                          bool& has_opened) {
+  co_await site.Refresh();
+  Agent agent(site, store, options, progress);
+  co_await agent.Open();
+  has_opened = true;
+  co_await agent.Follow();
+}
+
+}  // namespace
+
+Task<BackupContents> BackUp(Site& site, ObjectStore& store, BackupOptions options,
+                            Transfer& progress) {
+  BackupContents contents = co_await RunAgent(site, store, options, progress);
+  if (!options.logs || !LacksOnlyEntries(contents)) co_return contents;
+  // The last of several agents to finish brings all logs to one moment.
+  options.logs.reset();
+  options.new_base_after.reset();
+  co_return co_await RunAgent(site, store, options, progress);
+}
+
+Task<> KeepBackingUp(Site& site, ObjectStore& store, BackupOptions options, Transfer& progress) {
+  bool has_opened = false;
+  for (Backoff backoff(1s, 10s);; co_await backoff.Wait()) {
+    Result<> ended = co_await Try(FollowUntilFailure(site, store, options, progress, has_opened));
+    if (!has_opened) *ended;
+    spdlog::warn("{}; starting again from what is stored", ended.error().what());
+  }
+}
+
+}  // namespace harbor

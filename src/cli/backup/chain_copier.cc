@@ -1,0 +1,174 @@
+#include "cli/backup/chain_copier.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+namespace harbor {
+namespace {
+
+using Stage = Chain::Stage;
+
+// Behind the mirror's commits and flushes.
+constexpr CallOptions kBulkCall{Priority::kRepair, 60s};
+constexpr Duration kHoldPatience = 2s;
+// Every log of a live primary has a heartbeat well within this.
+constexpr Duration kStillness = 3s;
+
+// After the earliest entry that one of them goes on from.
+std::optional<MoveHold> HoldFor(const std::map<RoundId, Chain>& chains) {
+  std::optional<LogPoint> after;
+  WallMs reached_ms = 0;
+  for (const auto& [began, chain] : chains) {
+    if (chain.IsWhole()) reached_ms = chain.end_date_ms;
+    if (chain.stage == Stage::kEnded) continue;
+    if (!after || chain.end.position < after->position) after = chain.end;
+  }
+  if (!after) return std::nullopt;
+  return MoveHold{.after = *after, .backup_ms = reached_ms};
+}
+
+}  // namespace
+
+const Chain* ChainCopier::Newest(LogId log) const {
+  for (const auto& [began, chain] : writer_.chains().at(log) | std::views::reverse) {
+    if (chain.stage != Stage::kEnded) return &chain;
+  }
+  return nullptr;
+}
+
+bool ChainCopier::IsAsItWas(LogId log, const Chain& chain) const {
+  const auto& chains = writer_.chains().at(log);
+  return chains.contains(chain.began) && Pack(chains.at(chain.began)) == Pack(chain);
+}
+
+void ChainCopier::End(LogId log, Chain chain, const Error& why) {
+  if (!IsAsItWas(log, chain)) return;
+  spdlog::warn("{}; its chain ends at position {}, and it needs a new base", why.what(),
+               chain.end.position);
+  chain.stage = Stage::kEnded;
+  writer_.Change(log, chain);
+}
+
+void ChainCopier::NoteNothingNew(LogId log, Chain chain, Instant asked_at) {
+  auto& [end, since] = ends_[log];
+  if (std::exchange(end, chain.end) != chain.end) since = Now();
+  if (chain.is_still || asked_at < since + kStillness || !IsAsItWas(log, chain)) return;
+  chain.is_still = true;
+  writer_.Change(log, chain);
+}
+
+// A site that is down is not waited for once for each of its logs.
+template <class Request>
+Task<Result<typename Request::Reply>> ChainCopier::Read(Request request) {
+  const Duration patience = Now() < impatient_until_ ? 0s : Site::kPatience;
+  auto reply = co_await Try(site_.CallOwner(std::move(request), kBulkCall, patience));
+  if (!reply.ok() && !reply.Is(Fault::kNotFound)) impatient_until_ = Now() + Site::kPatience;
+  co_return reply;
+}
+
+template <class T>
+Task<NewPart> ChainCopier::Prepare(T contents, Applied last) {
+  NewPart part = co_await Blocking(
+      [contents = std::move(contents), last] { return NewPart(Pack(contents), last); });
+  pace_.Charge(Now(), part.bytes.size(), rate_);
+  if (Now() < pace_.next()) co_await SleepUntil(pace_.next());
+  co_await writer_.AwaitRoom();
+  progress_.bytes += part.bytes.size();
+  co_return part;
+}
+
+Task<> ChainCopier::CopyBase(LogId log) {
+  const auto unfinished = [&] {
+    const Chain* newest = Newest(log);
+    return newest != nullptr && newest->stage == Stage::kCopying ? *newest : Chain{};
+  };
+  const auto bytes =
+      static_cast<uint32_t>(std::min(rate_ > 0 ? rate_ / 4 : kGiB, kFullCommitBytes));
+  do {
+    Chain chain = unfinished();
+    const bool begins = chain.end.position == 0;
+    auto read = co_await Read(ReadBase{log, hold_, chain.base, bytes});
+    if (!begins && read.Is(Fault::kNotFound)) co_return End(log, chain, read.error());
+    SeedRows& piece = read->piece;
+    if (begins && piece.history.TimesAt(piece.start.position).founder != writer_.source().founder) {
+      Fail(Fault::kRefused, "log {} holds other data than the backup", Raw(log));
+    }
+    BasePart rows{piece.row_format, piece.from_row, piece.next_row, std::move(piece.rows),
+                  piece.tally};
+    const NewPart part = co_await Prepare(std::move(rows), {});
+    if (begins) {
+      while (writer_.chains().at(log).contains(writer_.round())) {
+        co_await writer_.Save();
+      }
+      chain.began = writer_.round();
+      chain.end = {piece.start.position, piece.follows_term};
+      chain.end_date_ms = piece.history.TimesAt(chain.end.position).DateOf(piece.start.time_ms);
+    } else if (!IsAsItWas(log, chain)) {
+      continue;
+    }
+    chain.base = read->next;
+    chain.level = std::max(chain.level, piece.level);
+    if (chain.base.next_row.empty()) chain.stage = Stage::kGrowing;
+    writer_.Add(log, std::move(chain), part, std::move(piece.history.terms));
+  } while (unfinished().end.position > 0);
+}
+
+Task<> ChainCopier::Grow(LogId log, RoundId began) {
+  const auto& chains = writer_.chains().at(log);
+  for (Position goal = UINT64_MAX; chains.contains(began);) {
+    Chain chain = chains.at(began);
+    if (chain.stage != Stage::kGrowing || chain.end.position >= goal) break;
+    const Instant asked_at = Now();
+    auto read = co_await Read(ReadNewEntries{log, chain.end, chain.base.filter});
+    if (read.Is(Fault::kNotFound)) co_return End(log, chain, read.error());
+    if (read->chunks.empty()) co_return NoteNothingNew(log, chain, asked_at);
+    goal = std::min(goal, read->last);
+    HARBOR_CHECK(read->chunks.front().first == chain.end.position + 1);
+    const Applied last{read->chunks.back().last, read->chunks.back().last_time_ms};
+    const NewPart part = co_await Prepare(std::move(read->chunks), last);
+    if (!IsAsItWas(log, chain)) continue;
+    std::vector<Term> terms;
+    if (read->term.id != chain.end.term) terms.push_back(read->term);
+    chain.end = {last.position, read->term.id};
+    chain.end_date_ms = read->term.DateOf(last.time_ms);
+    chain.is_still = false;
+    chain.level = std::max(chain.level, read->level);
+    writer_.Add(log, std::move(chain), part, std::move(terms));
+  }
+}
+
+Task<> ChainCopier::CopyEntries(LogId log) {
+  const auto& chains = writer_.chains().at(log);
+  std::optional<DateSpan> newer;
+  for (const auto before = chains;
+       const RoundId& began : std::views::keys(before) | std::views::reverse) {
+    co_await Grow(log, began);
+    if (!chains.contains(began) || chains.at(began).stage == Stage::kEnded) continue;
+    Chain chain = chains.at(began);
+    const std::optional<DateSpan> own = chain.Span();
+    if (newer && (chain.stage == Stage::kCopying || (own && own->through_ms >= newer->from_ms))) {
+      chain.stage = Stage::kEnded;
+      writer_.Change(log, chain);
+    }
+    if (!newer) newer = own;
+  }
+}
+
+Task<> ChainCopier::MoveHolds(Chains saved) {
+  std::vector<MoveHold> moves;
+  for (const auto& [log, chains] : saved) {
+    std::optional<MoveHold> move = HoldFor(chains);
+    if (!move) continue;
+    move->log = log;
+    move->hold = hold_;
+    if (Pack(*move) != holds_[log]) moves.push_back(*move);
+  }
+  const auto send = [&](size_t i) { return site_.CallOwner(moves[i], {}, kHoldPatience); };
+  const auto outcomes = co_await ForEach<Empty>(moves.size(), Site::kParallel, send);
+  for (size_t i = 0; i < moves.size(); ++i) {
+    if (outcomes[i].ok()) holds_[moves[i].log] = Pack(moves[i]);
+  }
+}
+
+}  // namespace harbor

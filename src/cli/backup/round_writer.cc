@@ -1,0 +1,116 @@
+#include "cli/backup/round_writer.h"
+
+#include "cli/objects/sha256.h"
+#include "core/runtime/promise.h"
+
+namespace harbor {
+namespace {
+
+// Large enough to cost little more than its bytes, and small enough to be sent in one request.
+constexpr size_t kPackBytes = 8 * kMiB;
+constexpr size_t kMostUploads = 12;
+
+}  // namespace
+
+NewPart::NewPart(Bytes packed, Applied last_entry)
+    : bytes(std::move(packed)), sha256(Sha256(bytes)), last(last_entry) {}
+
+RoundWriter::RoundWriter(ObjectStore& store, BackupSource source, LogRange logs)
+    : store_(store), open_{.round = {0, Random(), logs}, .source = std::move(source)} {
+  for (size_t i = 0; i < logs.size(); ++i) {
+    chains_[logs[i]] = {};
+  }
+}
+
+Task<> RoundWriter::AwaitRoom() {
+  while (uploads_.size() >= kMostUploads) {
+    co_await uploaded_.Wait();
+  }
+  *health_;
+}
+
+void RoundWriter::Add(LogId log, Chain chain, const NewPart& part, std::vector<Term> terms) {
+  HARBOR_CHECK(chain.began <= round() && chain.latest <= round());
+  const auto [link, is_new] = open_.links.try_emplace({log, chain.began});
+  if (is_new && chain.began != round()) link->second.previous = chain.latest;
+  link->second.parts.push_back({packs_, pack_.size(), part.bytes.size(), part.sha256, part.last});
+  std::ranges::move(terms, std::back_inserter(link->second.terms));
+  chain.latest = round();
+  chain.bytes += part.bytes.size();
+  Change(log, chain);
+  pack_ += part.bytes;
+  if (pack_.size() >= kPackBytes) SendPack();
+}
+
+void RoundWriter::Change(LogId log, const Chain& chain) {
+  chains_.at(log)[chain.began] = chain;
+  has_changed_ = true;
+}
+
+void RoundWriter::SendPack() {
+  scope_.Spawn(Upload(round().stamp, PackName(round(), packs_++), std::exchange(pack_, {})));
+}
+
+Task<> RoundWriter::Upload(uint64_t stamp, std::string name, Bytes pack) {
+  const auto place = uploads_.insert(stamp);
+  const Result<> put = co_await Try(store_.Put(std::move(name), std::move(pack)));
+  if (health_.ok()) health_ = put;
+  uploads_.erase(place);
+  uploaded_.Notify();
+}
+
+Task<Chains> RoundWriter::Save() { return Start(scope_, EndRound({})).Get(); }
+
+Task<> RoundWriter::SaveAndLook() {
+  BackupContents news = co_await ReadContents(store_);
+  if (news.source && !news.source->IsSameHistory(open_.source)) {
+    Fail(Fault::kRefused, "{} holds a backup of other data, from the cluster {}; give another URL",
+         store_.url(), news.source->name);
+  }
+  co_await Start(scope_, EndRound(std::move(news))).Get();
+}
+
+// It must not be cancelled with its caller, or the next round would link to one that was never
+// stored. News is taken in between two rounds, so that the second's stamp is above all that it
+// links to.
+Task<Chains> RoundWriter::EndRound(std::optional<BackupContents> news) {
+  const Mutex::Guard turn = co_await saving_.Lock();
+  *health_;
+  if (!pack_.empty()) SendPack();
+  BackupManifest ended{round(), open_.source, chains_, std::exchange(open_.links, {}),
+                       open_.covers};
+  Chains saved = chains_;
+  packs_ = 0;
+  if (news) Learn(*news);
+  open_.round.stamp = std::max<int64_t>(WallNow(), static_cast<int64_t>(round().stamp) + 1);
+  if (std::exchange(has_changed_, false)) {
+    const Result<> stored = co_await Try(Store(std::move(ended)));
+    if (health_.ok()) health_ = stored;
+  }
+  *health_;
+  co_return saved;
+}
+
+void RoundWriter::Learn(const BackupContents& news) {
+  MergeChains(chains_, news.chains, round().logs);
+  DropPruned(chains_, news.horizons);
+  open_.covers.clear();
+  for (const RoundId& other : news.rounds) {
+    open_.round.stamp = std::max(round().stamp, other.stamp);
+    if (round().logs.Covers(other.logs)) open_.covers[other.run] = other.stamp;
+  }
+}
+
+Task<> RoundWriter::Store(BackupManifest manifest) {
+  const RoundId id = manifest.round;
+  Bytes object =
+      co_await Blocking([manifest = std::move(manifest)] { return WrapRecord(Pack(manifest)); });
+  while (uploads_.contains(id.stamp)) {
+    co_await uploaded_.Wait();
+  }
+  *health_;
+  co_await store_.Put(ManifestName(id), std::move(object));
+  co_await store_.Put(SealName(id), "");
+}
+
+}  // namespace harbor

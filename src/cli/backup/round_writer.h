@@ -1,0 +1,61 @@
+#pragma once
+
+#include "cli/backup/contents.h"
+
+namespace harbor {
+
+// A part, ready for a pack. Making one takes a while, and any thread may.
+struct NewPart {
+  NewPart(Bytes packed, Applied last_entry);
+
+  Bytes bytes;
+  Bytes sha256;
+  Applied last;
+};
+
+// Adds to the chains of some logs, and stores that in rounds. Once the store has failed it, all
+// that waits throws, since its chains are then ahead of what is stored.
+class RoundWriter {
+ public:
+  RoundWriter(ObjectStore& store, BackupSource source, LogRange logs);
+
+  const BackupSource& source() const { return open_.source; }
+  // With what is not saved yet.
+  const Chains& chains() const { return chains_; }
+  // Names the chains that begin now.
+  const RoundId& round() const { return open_.round; }
+
+  // Call it before each Add.
+  Task<> AwaitRoom();
+  // `chain` is as the part leaves it.
+  void Add(LogId log, Chain chain, const NewPart& part, std::vector<Term> terms);
+  // For a change that has no part.
+  void Change(LogId log, const Chain& chain);
+
+  // Ends the round, and yields the chains that the store then has.
+  Task<Chains> Save();
+  // Saves, and takes in what other agents have stored or pruned. Throws kRefused if that is of
+  // another history.
+  Task<> SaveAndLook();
+
+ private:
+  Task<Chains> EndRound(std::optional<BackupContents> news);
+  void Learn(const BackupContents& news);
+  void SendPack();
+  Task<> Upload(uint64_t stamp, std::string name, Bytes pack);
+  Task<> Store(BackupManifest manifest);
+
+  ObjectStore& store_;
+  Chains chains_;
+  BackupManifest open_;  // Without its chains.
+  bool has_changed_ = false;
+  Bytes pack_;
+  uint32_t packs_ = 0;               // That the open round has sent.
+  std::multiset<uint64_t> uploads_;  // By their rounds' stamps.
+  Result<> health_ = Done{};
+  Signal uploaded_;
+  Mutex saving_;
+  Scope scope_;
+};
+
+}  // namespace harbor

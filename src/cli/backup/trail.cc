@@ -1,0 +1,95 @@
+#include "cli/backup/trail.h"
+
+#include <ranges>
+
+#include "cli/objects/sha256.h"
+#include "core/runtime/for_each.h"
+
+namespace harbor {
+namespace {
+
+constexpr size_t kManifestsAtOnce = 16;
+
+template <class T>
+Task<T> ReadPart(ObjectStore& store, StoredPart part) {
+  Bytes bytes =
+      co_await ReadObject(store, part.object(), ObjectRange{part.place.offset, part.place.size});
+  if (bytes.size() < part.place.size) FailAsDamaged(part.object(), "is cut short");
+  co_return co_await Blocking([part, bytes = std::move(bytes)] {
+    if (Sha256(bytes) != part.place.sha256) FailAsDamaged(part.object(), "fails its checksum");
+    return UnpackWhole<T>(part.object(), bytes);
+  });
+}
+
+// Links lead back one round at a time, so the listed rounds before this one are read with it.
+std::vector<RoundId> WithLikelyNext(const RoundId& round, const std::set<RoundId>& listed,
+                                    LogRange logs, const RoundId& oldest) {
+  std::vector<RoundId> rounds = {round};
+  for (auto next = std::make_reverse_iterator(listed.lower_bound(round));
+       next != listed.rend() && *next >= oldest && rounds.size() < kManifestsAtOnce; ++next) {
+    if (next->logs.Overlaps(logs)) rounds.push_back(*next);
+  }
+  return rounds;
+}
+
+// The trail's lists are backwards until it is finished.
+void Prepend(Trail& trail, const RoundId& round, const ChainLink& link) {
+  for (const PartPlace& place : link.parts | std::views::reverse) {
+    (place.last.position == 0 ? trail.rows : trail.entries).push_back({round, place});
+  }
+  trail.history.terms.insert(trail.history.terms.end(), link.terms.rbegin(), link.terms.rend());
+}
+
+void Finish(Trail& trail) {
+  std::ranges::reverse(trail.rows);
+  std::ranges::reverse(trail.entries);
+  std::ranges::reverse(trail.history.terms);
+  const Position last = trail.Before(trail.entries.size()).position;
+  if (trail.rows.empty() || LogPoint{last, trail.history.IdAt(last)} != trail.chain.end) {
+    FailAsDamaged(ManifestName(trail.chain.latest), "ends a chain that does not add up");
+  }
+}
+
+}  // namespace
+
+Task<std::vector<Trail>> FollowTrails(ObjectStore& store, const BackupContents& contents,
+                                      std::vector<Trail> trails, Transfer& progress) {
+  std::map<RoundId, std::vector<Trail*>> waiting;
+  LogRange logs{UINT32_MAX, 0};
+  RoundId oldest{UINT64_MAX};
+  for (Trail& trail : trails) {
+    waiting[trail.chain.latest].push_back(&trail);
+    logs = {std::min(logs.first, Raw(trail.log)), std::max(logs.last, Raw(trail.log))};
+    oldest = std::min(oldest, trail.chain.began);
+  }
+  const auto count = progress.Count("manifests", contents.rounds.size());
+  for (size_t done = 0; !waiting.empty(); count(done)) {
+    const auto rounds = WithLikelyNext(waiting.rbegin()->first, contents.rounds, logs, oldest);
+    const auto read = [&](size_t i) { return ReadManifest(store, rounds[i]); };
+    auto manifests = co_await ForEach<BackupManifest>(rounds.size(), rounds.size(), read);
+    for (size_t i = 0; i < rounds.size(); ++i, ++done) {
+      const auto here = waiting.extract(rounds[i]);
+      if (!here) continue;
+      for (Trail* trail : here.mapped()) {
+        const auto link = manifests[i]->links.find({trail->log, trail->chain.began});
+        if (link == manifests[i]->links.end() || link->second.previous >= rounds[i]) {
+          FailAsDamaged(ManifestName(rounds[i]), "lacks a link of a chain");
+        }
+        Prepend(*trail, rounds[i], link->second);
+        if (const auto& previous = link->second.previous) waiting[*previous].push_back(trail);
+      }
+    }
+  }
+  std::ranges::for_each(trails, Finish);
+  co_return trails;
+}
+
+Task<BasePart> ReadRowsOf(ObjectStore& store, StoredPart part) {
+  return ReadPart<BasePart>(store, std::move(part));
+}
+
+Task<std::vector<Chunk>> ReadChunksOf(ObjectStore& store, StoredPart part) {
+  return ReadPart<std::vector<Chunk>>(store, std::move(part));
+}
+
+}  // namespace harbor

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+
+#include "core/base/types.h"
+#include "core/runtime/task.h"
+
+namespace harbor {
+
+struct ObjectRange {
+  uint64_t offset = 0;
+  uint64_t size = 0;  // Not 0.
+};
+
+// Where a backup's objects are kept. An object is named "folder/name", and is written once. Errors
+// say which object they are about. The simulator replaces it.
+class ObjectStore {
+ public:
+  using Sizes = std::map<std::string, uint64_t>;
+
+  virtual ~ObjectStore() = default;
+
+  // The same for any two ways of writing it, as far as that can be told.
+  virtual std::string url() const = 0;
+  // The object appears whole or not at all, and is durable on return.
+  virtual Task<> Put(std::string name, Bytes contents) = 0;
+  // Short only at the object's end. Throws kNotFound if the store says that there is none.
+  virtual Task<Bytes> Get(std::string name, std::optional<ObjectRange> range) = 0;
+  // By their whole names.
+  virtual Task<Sizes> List(std::string folder) = 0;
+  // A missing object is no error.
+  virtual Task<> Delete(std::string name) = 0;
+};
+
+}  // namespace harbor

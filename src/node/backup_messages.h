@@ -1,0 +1,70 @@
+#pragma once
+
+// What `harbor backup` asks a log's owner. Only a hold leaves any state there.
+
+#include "mirror/messages.h"
+
+namespace harbor {
+
+// Where the copying of a log's rows goes on. They are of mixed ages, as in a seed.
+struct BaseCursor {
+  Applied start;  // The log is to be replayed from after this entry. Position 0 begins a base.
+  Filter filter;
+  Bytes next_row;       // Empty after the last.
+  LogPoint ready;       // No row so far is from after this entry.
+  WallMs ready_ms = 0;  // Its time, and its date.
+  WallMs ready_date_ms = 0;
+  HARBOR_FIELDS(start, filter, next_row, ready, ready_ms, ready_date_ms);
+};
+
+struct BaseRows {
+  SeedRows piece;  // Its tally is of its own rows.
+  BaseCursor next;
+  HARBOR_FIELDS(piece, next);
+};
+
+// kNotFound if the log no longer has the entries that the base would need.
+struct ReadBase {
+  static constexpr std::string_view kMethod = "backup.rows";
+  using Reply = BaseRows;
+
+  LogId log{};
+  uint64_t hold = 0;  // A base that begins makes this hold, unless it has what the base needs.
+  BaseCursor from;
+  uint32_t bytes = 0;
+  HARBOR_FIELDS(log, hold, from, bytes);
+};
+
+struct NewEntries {
+  std::vector<Chunk> chunks;  // None at the end of the log. Each is fit to be a batch.
+  Term term;                  // Of all of them.
+  Position last = 0;          // Of the log.
+  FormatLevel level{};
+  HARBOR_FIELDS(chunks, term, last, level);
+};
+
+// kNotFound if no entries will ever follow on: the log has let go of them, has forked, or has
+// another filter. kUnavailable if it has yet to reach `after`.
+struct ReadNewEntries {
+  static constexpr std::string_view kMethod = "backup.entries";
+  using Reply = NewEntries;
+
+  LogId log{};
+  LogPoint after;
+  Filter filter;
+  HARBOR_FIELDS(log, after, filter);
+};
+
+// Has the log keep its entries after that point, and no earlier ones. Does nothing if it lacks any.
+struct MoveHold {
+  static constexpr std::string_view kMethod = "backup.hold";
+  using Reply = Empty;
+
+  LogId log{};
+  uint64_t hold = 0;
+  LogPoint after;
+  WallMs backup_ms = 0;
+  HARBOR_FIELDS(log, hold, after, backup_ms);
+};
+
+}  // namespace harbor

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "log/owner/open_log.h"
+#include "node/backup_messages.h"
+
+namespace harbor {
+
+// The owner's answers. They take turns with reads of the past, which bounds their memory and cores.
+Task<BaseRows> AnswerReadBase(OpenLog& open_log, ReadBase request);
+Task<NewEntries> AnswerReadNewEntries(OpenLog& open_log, ReadNewEntries request);
+Task<Empty> AnswerMoveHold(OpenLog& open_log, MoveHold request);
+
+}  // namespace harbor

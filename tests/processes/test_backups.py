@@ -1,0 +1,177 @@
+"""`harbor backup`, with RocksDB, a folder and a real S3 server."""
+
+import json
+import os
+import re
+import shlex
+import signal
+
+import pytest
+
+from harness import ROOT, ReplyError, Writer, harbor, harbor_json, wait_until
+from harness.s3_server import SECRET_KEY, S3Server
+from test_history import mark
+
+TRIMMING = {"log.retention": "0"}
+READS = [("GET", "text"), ("GET", "large"), ("GET", "balance"), ("HGETALL", "hash"),
+         ("LRANGE", "list", 0, -1), ("SMEMBERS", "set"), ("ZRANGE", "zset", 0, -1, "WITHSCORES"),
+         ("XRANGE", "stream", "-", "+"), ("XPENDING", "stream", "g")]
+
+
+@pytest.fixture(scope="module")
+def s3(tmp_path_factory):
+    server = S3Server(tmp_path_factory.mktemp("s3"))
+    try:
+        server.make_bucket()
+        yield server
+    finally:
+        server.close()
+
+
+@pytest.fixture
+def new_site(init_site):
+    return lambda name="new": init_site(
+        name, "--role", "standby", "--code", "3x", "--nodes", 4, "--logs", 4).start_all()
+
+
+def write_every_type(client, tag):
+    for command in [
+            ("SET", "large", os.urandom(9_000_000)), ("APPEND", "text", tag * 2000),
+            ("HSET", "hash", *(word for i in range(500) for word in (f"{tag}{i}", tag * 9000))),
+            ("INCRBY", "balance", 100), ("RPUSH", "list", tag, tag), ("LPOP", "list"),
+            ("SADD", "set", tag), ("ZADD", "zset", -ord(tag), tag),
+            ("XADD", "stream", "*", "f", tag)]:
+        client.call(*command)
+    client.call("XREADGROUP", "GROUP", "g", tag, "STREAMS", "stream", ">", key="stream")
+
+
+def test_the_manuals_commands_bring_back_every_type_of_key(start_pair, new_site, s3, tmp_path):
+    pair = start_pair(settings=TRIMMING, dr=16)
+    new = new_site()
+    (tmp_path / "site").symlink_to(pair.dir)
+    s3.write_credentials(tmp_path / "s3.toml", endpoint=s3.tls_endpoint, ca_file=s3.certificate)
+    client = pair.client("primary")
+    client.call("XGROUP", "CREATE", "stream", "g", 0, "MKSTREAM", key="stream")
+    client.call("SET", "lasting", 1, "EX", 3600)
+    write_every_type(client, "a")
+    pair.wait_mirrored()
+    pair.run("dr", "checkpoint")
+
+    page = (ROOT / "docs/backups.md").read_text()
+    lines = "".join(re.findall(r"```sh\n(.*?)```", page, re.S)).splitlines()
+    assert {"run", "list", "verify", "prune", "restore"} <= {line.split()[2] for line in lines}
+    harbor(*shlex.split(lines[0], comments=True)[1:], cwd=tmp_path)
+    write_every_type(client, "b")
+    expected = client.pipeline(READS)
+    client.call("SET", "brief", 1, "PX", 3000)
+    good = mark()
+    write_every_type(client, "c")
+    wait_until(lambda: client.call("GET", "brief") is None, "the key to expire")
+    pair.wait_mirrored()
+    pair.run("dr", "checkpoint")
+    for line in lines:
+        words = shlex.split(re.sub(r"\S+Z\b", good, line), comments=True)[1:]
+        if words[0] == "settle-outage":
+            with pytest.raises(ReplyError, match="may have expired"):
+                new.client().call("GET", "brief")
+        harbor(*[word for word in words if word != "--follow"], cwd=tmp_path)
+
+    restored = new.client()
+    assert [got == wanted for got, wanted in zip(restored.pipeline(READS), expected)] == [True] * 9
+    assert restored.call("GET", "brief") is None
+    assert abs(restored.call("PEXPIRETIME", "lasting")
+               - client.call("PEXPIRETIME", "lasting")) < 2000
+    assert restored.call("INCR", "balance") == 201
+    assert client.call("INCR", "balance") == 301
+    pair.wait_mirrored()
+
+    latest = new_site("latest")
+    latest.run("backup", "restore", "--from", "s3://vault/dr", "--credentials",
+               tmp_path / "s3.toml")
+    client.call("DECR", "balance")
+    assert [got == wanted for got, wanted in zip(latest.client().pipeline(READS),
+                                                 client.pipeline(READS))] == [True] * 9
+
+
+def test_agents_outlast_kills_and_a_stopped_store(start_pair, new_site, s3, tmp_path):
+    pair = start_pair(settings=TRIMMING, dr=16)
+    pair.run("dr", "history", "set", "--keep", "0", "--yes")
+    url = ["s3://vault/faults", "--credentials", s3.write_credentials(tmp_path / "s3.toml")]
+    # They sort first, so a listing has to go on to its second page.
+    assert s3.put("vault/faults/manifests/0-[1-1100]")
+    agents = []
+
+    def start_agent(logs):
+        agents.append(harbor.launch(tmp_path / "agents.log", "backup", "run", "--to", *url, "-c",
+                                    pair.config("dr"), "--follow", "--every", "200ms", *logs))
+
+    def await_backed_up():
+        now = mark()[:23]
+        wait_until(lambda: (json.loads(harbor("backup", "list", *url, "--json", expect=None).stdout
+                                       or "{}").get("latest") or "") > now, "the agents")
+
+    try:
+        with Writer(pair.client("primary")) as writer:
+            start_agent(["--logs", "0-1"])
+            start_agent(["--logs", "2-3"])
+            await_backed_up()
+            agents[0].kill()
+            start_agent([])
+            pair.kill(pair.status("dr")["logs"][0]["owner"])
+            await_backed_up()
+            s3.process.send_signal(signal.SIGSTOP)
+            writer.wait_for_more(300)
+            pair.wait_mirrored()
+            pair.run("dr", "checkpoint")
+        s3.process.send_signal(signal.SIGCONT)
+        await_backed_up()
+    finally:
+        s3.process.send_signal(signal.SIGCONT)
+        for agent in agents:
+            agent.kill()
+            agent.wait()
+
+    assert harbor_json("backup", "verify", *url)["problems"] == []
+    new = new_site()
+    assert harbor_json("backup", "restore", "-c", new.config, "--from", *url,
+                       "--logs", "0-2")["logs_left"] == 1
+    assert new.run("promote", "--force", "--yes", expect=1)
+    new.run("backup", "restore", "--from", *url)
+    keys = list(writer.acknowledged)
+    assert dict(zip(keys, new.client().pipeline([("GET", key) for key in keys]))) == \
+        writer.acknowledged
+
+    folder = tmp_path / "folder"
+    pair.run("dr", "backup", "run", "--to", folder)
+    for file in [next(folder.glob("packs/*")), next(folder.glob("manifests/*.manifest"))]:
+        file.write_bytes(file.read_bytes()[:-1])
+        assert file.name in harbor("backup", "verify", folder, expect=1).stderr
+        file.unlink()
+        assert f"{file.name} is missing" in harbor("backup", "verify", folder, expect=1).stderr
+
+
+def test_bad_urls_and_credentials_get_clear_errors(s3, tmp_path):
+    # The proxy is this test's own server, which would not answer as one.
+    environment = {**os.environ, "https_proxy": s3.endpoint, "AWS_SECRET_ACCESS_KEY": SECRET_KEY,
+                   "AWS_ENDPOINT_URL": s3.endpoint}
+
+    def refusal(code, url="s3://vault/none", **changes):
+        file = s3.write_credentials(tmp_path / "s3.toml", **changes)
+        error = harbor("backup", "list", url, "--credentials", file, expect=code,
+                       env=environment).stderr
+        assert SECRET_KEY not in error
+        return error
+
+    assert "there is no backup" in refusal(1, endpoint=s3.tls_endpoint, ca_file=s3.certificate)
+    assert "certificate" in refusal(1, endpoint=s3.tls_endpoint)
+    assert "SignatureDoesNotMatch" in refusal(1, secret_key="wrong")
+    assert "NoSuchBucket" in refusal(1, "s3://other")
+    assert "needs the key 'endpoint'" in refusal(2, endpoint=None)
+    assert "needs the key 'secret_key'" in refusal(2, secret_key=None)
+    assert "s3.toml:3" in refusal(2, secret_key=f'{SECRET_KEY}" x')
+    assert "s3://bucket/path" in refusal(2, "s3://vault/a b")
+    assert "takes no --credentials" in refusal(2, "vault/none")
+    assert "needs --credentials" in harbor("backup", "list", "s3://vault", expect=2).stderr
+    assert "neither a folder" in harbor("backup", "list", s3.endpoint, expect=2).stderr
+    assert "no range" in harbor("backup", "verify", tmp_path, "--logs", "3-1", expect=2).stderr
+    assert "no backup" in harbor("backup", "prune", tmp_path / "none", "--yes", expect=1).stderr

@@ -1,0 +1,161 @@
+// Damaged objects, and pruning.
+
+#include "testkit/simulator/backup_fixture.h"
+
+namespace harbor::simulate {
+namespace {
+
+using Objects = std::map<std::string, Bytes>;
+
+constexpr BackupOptions kNewBase{.new_base_after = 0s};
+
+// Two chains for each log. Yields a time in each.
+std::vector<Backups::Mark> TakeTwoBases(Backups& run) {
+  std::vector<Backups::Mark> marks;
+  for (int base = 0; base < 2; ++base) {
+    run.WriteToAll(20);
+    run.Must(run.BackUp(kNewBase));
+    marks.push_back(run.Change(run.primary()));
+    run.RunFor(20s);
+    run.Must(run.BackUp());
+  }
+  return marks;
+}
+
+TEST(DamagedBackups, EachHarmToEachObjectIsRefusedByName) {
+  Backups run;
+  for (int round = 0; round < 3; ++round) {
+    run.WriteToAll();
+    run.Must(run.BackUp());
+  }
+  const Objects sound = run.store.objects;
+  ASSERT_EQ(sound.size(), 9);
+  for (const auto& [name, object] : sound) {
+    if (name.ends_with(".seal")) continue;
+    const auto is_alike = [&](const auto& other) {
+      return other.first != name && other.first.ends_with(name.substr(name.rfind('.')));
+    };
+    Bytes flipped = object;
+    flipped[run.rng().Below(object.size())] ^= 1;
+    const std::vector<std::optional<Bytes>> harmed = {
+        std::nullopt, "", object.substr(0, object.size() - 1), flipped,
+        std::ranges::find_if(sound, is_alike)->second};
+    for (const std::optional<Bytes>& instead : harmed) {
+      run.store.objects = sound;
+      run.store.objects.erase(name);
+      if (instead) run.store.objects[name] = *instead;
+      EXPECT_TRUE(FailedWith(run.Attempt(run.Verify()), Fault::kCorrupt, name));
+      ASSERT_TRUE(FailedWith(run.Attempt(run.Restore({.ends = true})), Fault::kCorrupt, name));
+      EXPECT_FALSE(run.TryOnce(run.fresh(), Scenario::Request::kRead).ok());
+    }
+  }
+  run.store.objects = sound;
+  run.Must(run.Restore());
+  run.ExpectRestored();
+}
+
+TEST(DamagedBackups, ANewBaseAndAPruneLeaveTheDamageBehind) {
+  Backups run;
+  run.Must(run.BackUp());
+  run.Must(run.BackUp());
+  run.store.objects.begin()->second = "damaged";
+  const std::vector<Position> written = run.WriteToAll();
+  run.Must(run.BackUp(kNewBase));
+  run.Must(run.Restore());
+  run.ExpectRestored(written);
+  run.Must(run.Prune(0s));
+  run.Must(run.Verify());
+}
+
+TEST(PruningBackups, ItKeepsWhatIsAskedForAndMayBeKilled) {
+  Backups run;
+  const auto marks = TakeTwoBases(run);
+  EXPECT_EQ(run.Contents().Restorable().size(), 1);
+  const Objects all = run.store.objects;
+  run.Must(run.Prune(30s));
+  EXPECT_EQ(run.store.objects, all);
+  for (bool killed = true; killed;) {
+    int changes = 0;
+    run.store.before = [&](std::string_view call, auto) {
+      if ((call == "put" || call == "delete") && ++changes > 1) Fail(Fault::kIo, "killed");
+    };
+    killed = !run.Attempt(run.Prune(10s)).ok();
+    run.store.before = nullptr;
+    run.Must(run.Verify());
+  }
+  EXPECT_LT(run.store.objects.size(), all.size() - 5);
+  EXPECT_TRUE(run.Attempt(run.Restore({{marks[0].date_ms}})).Is(Fault::kNotFound));
+  run.Must(run.Restore({{marks[1].date_ms}}));
+  EXPECT_EQ(run.ValueAt(run.fresh()), marks[1].value);
+}
+
+TEST(PruningBackups, NoFailedEmptyOrPartialListingCostsTheLatestTime) {
+  Backups run;
+  TakeTwoBases(run);
+  const Objects all = run.store.objects;
+  const WallMs latest_ms = run.Contents().Restorable().back().through_ms;
+  run.store.hides = [](const std::string& name) { return name.starts_with(kManifestFolder); };
+  EXPECT_TRUE(run.Attempt(run.Prune(0s)).Is(Fault::kNotFound));
+  run.store.hides = nullptr;
+  for (const std::string& folder : {kManifestFolder, kPackFolder, kPruningFolder}) {
+    run.store.before = [&](auto, const std::string& name) {
+      if (name == folder) Fail(Fault::kIo, "no listing");
+    };
+    EXPECT_TRUE(run.Attempt(run.Prune(0s)).Is(Fault::kIo));
+  }
+  run.store.before = nullptr;
+  EXPECT_EQ(run.store.objects, all);
+  for (int trial = 0; trial < 100; ++trial) {
+    run.store.objects = all;
+    run.store.hides = [&](auto) { return run.rng().Chance(0.6); };
+    std::ignore = run.Attempt(run.Prune(0s));
+    run.store.hides = nullptr;
+    run.Must(run.Verify());
+    ASSERT_EQ(run.Contents().Restorable().back().through_ms, latest_ms);
+  }
+}
+
+TEST(PruningBackups, ADamagedBaseReplacesNothing) {
+  Backups run;
+  TakeTwoBases(run);
+  auto& [name, pack] = *run.store.objects.rbegin();
+  pack[0] ^= 1;
+  const Objects all = run.store.objects;
+  EXPECT_TRUE(FailedWith(run.Attempt(run.Prune(0s)), Fault::kCorrupt, name));
+  EXPECT_EQ(run.store.objects, all);
+}
+
+TEST(PruningBackups, ARestoreUnderWayEndsExactOrServesNothing) {
+  for (const size_t chain : {0, 1}) {
+    Backups run;
+    const Backups::Mark mark = TakeTwoBases(run)[chain];
+    run.Must(run.Restore({.time = {mark.date_ms}, .logs = LogRange{0, 0}}));
+    run.Must(run.Prune(0s));
+    EXPECT_EQ(run.pruned.chains, 2);
+    const Result<> ended = run.Attempt(run.Restore({{mark.date_ms}}));
+    if (chain == 0) {
+      EXPECT_TRUE(FailedWith(ended, Fault::kNotFound, "no longer has"));
+      EXPECT_FALSE(run.TryOnce(run.fresh(), Scenario::Request::kRead).ok());
+    } else {
+      EXPECT_EQ(run.ValueAt(run.fresh()), mark.value);
+    }
+  }
+}
+
+TEST(PruningBackups, AFollowerTurnsToTheBaseThatAnotherAgentTook) {
+  Backups run;
+  Start(run.commands, run.Follow());
+  run.RunFor(10s);
+  run.Must(run.BackUp(kNewBase));
+  run.RunFor(10s);
+  run.Must(run.Prune(0s));
+  EXPECT_EQ(run.pruned.chains, 2);
+  const std::vector<Position> written = run.WriteToAll();
+  run.RunFor(5s);
+  EXPECT_EQ(run.ChainsOf(Scenario::kLog), 1);
+  run.Must(run.Restore());
+  run.ExpectRestored(written);
+}
+
+}  // namespace
+}  // namespace harbor::simulate
