@@ -22,36 +22,44 @@ std::vector<Backups::Mark> TakeTwoBases(Backups& run) {
   return marks;
 }
 
-TEST(DamagedBackups, EachHarmToEachObjectIsRefusedByName) {
+enum class Harm : uint8_t { kDeleted, kEmptied, kCutShort, kFlipped, kSwapped };
+
+void ExpectRefusal(size_t victim, Harm harm) {
   Backups run;
   for (int round = 0; round < 3; ++round) {
     run.WriteToAll();
     run.Must(run.BackUp());
   }
   const Objects sound = run.store.objects;
-  ASSERT_EQ(sound.size(), 9);
+  // Three manifests, and then three packs.
+  std::vector<std::string> names;
   for (const auto& [name, object] : sound) {
-    if (name.ends_with(".seal")) continue;
-    const auto is_alike = [&](const auto& other) {
-      return other.first != name && other.first.ends_with(name.substr(name.rfind('.')));
-    };
-    Bytes flipped = object;
-    flipped[run.rng().Below(object.size())] ^= 1;
-    const std::vector<std::optional<Bytes>> harmed = {
-        std::nullopt, "", object.substr(0, object.size() - 1), flipped,
-        std::ranges::find_if(sound, is_alike)->second};
-    for (const std::optional<Bytes>& instead : harmed) {
-      run.store.objects = sound;
-      run.store.objects.erase(name);
-      if (instead) run.store.objects[name] = *instead;
-      EXPECT_TRUE(FailedWith(run.Attempt(run.Verify()), Fault::kCorrupt, name));
-      ASSERT_TRUE(FailedWith(run.Attempt(run.Restore({.ends = true})), Fault::kCorrupt, name));
-      EXPECT_FALSE(run.TryOnce(run.fresh(), Scenario::Request::kRead).ok());
-    }
+    if (!name.ends_with(".seal")) names.push_back(name);
   }
+  ASSERT_EQ(names.size(), 6);
+  const std::string& name = names[victim];
+  Bytes& object = run.store.objects[name];
+  if (harm == Harm::kEmptied) object.clear();
+  if (harm == Harm::kCutShort) object.pop_back();
+  if (harm == Harm::kFlipped) object[run.rng().Below(object.size())] ^= 1;
+  if (harm == Harm::kSwapped) object = sound.at(names[victim / 3 * 3 + (victim + 1) % 3]);
+  if (harm == Harm::kDeleted) run.store.objects.erase(name);
+  EXPECT_TRUE(FailedWith(run.Attempt(run.Verify()), Fault::kCorrupt, name));
+  EXPECT_TRUE(FailedWith(run.Attempt(run.Restore({.ends = true})), Fault::kCorrupt, name));
+  EXPECT_FALSE(run.TryOnce(run.fresh(), Scenario::Request::kRead).ok());
+
   run.store.objects = sound;
   run.Must(run.Restore());
   run.ExpectRestored();
+}
+
+TEST(DamagedBackups, EachHarmToEachObjectIsRefusedByNameUntilItIsMended) {
+  for (size_t victim = 0; victim < 6; ++victim) {
+    for (uint8_t harm = 0; harm <= Raw(Harm::kSwapped); ++harm) {
+      SCOPED_TRACE(fmt::format("object {}, harm {}", victim, harm));
+      ExpectRefusal(victim, Harm{harm});
+    }
+  }
 }
 
 TEST(DamagedBackups, ANewBaseAndAPruneLeaveTheDamageBehind) {
