@@ -2,15 +2,14 @@
 
 import json
 import os
-import re
-import shlex
 import signal
 
 import pytest
 
-from harness import ROOT, ReplyError, Writer, harbor, harbor_json, wait_until
+from harness import ReplyError, Writer, harbor, harbor_json, wait_until
+from harness.manual import commands_of
 from harness.s3_server import SECRET_KEY, S3Server
-from test_history import mark
+from harness.waiting import mark
 
 TRIMMING = {"log.retention": "0"}
 READS = [("GET", "text"), ("GET", "large"), ("GET", "balance"), ("HGETALL", "hash"),
@@ -57,10 +56,9 @@ def test_the_manuals_commands_bring_back_every_type_of_key(start_pair, new_site,
     pair.wait_mirrored()
     pair.run("dr", "checkpoint")
 
-    page = (ROOT / "docs/backups.md").read_text()
-    lines = "".join(re.findall(r"```sh\n(.*?)```", page, re.S)).splitlines()
-    assert {"run", "list", "verify", "prune", "restore"} <= {line.split()[2] for line in lines}
-    harbor(*shlex.split(lines[0], comments=True)[1:], cwd=tmp_path)
+    commands = list(commands_of("backups.md"))
+    assert {"run", "list", "verify", "prune", "restore"} <= {words[1] for words in commands}
+    harbor(*commands[0], cwd=tmp_path)
     write_every_type(client, "b")
     expected = client.pipeline(READS)
     client.call("SET", "brief", 1, "PX", 3000)
@@ -69,8 +67,9 @@ def test_the_manuals_commands_bring_back_every_type_of_key(start_pair, new_site,
     wait_until(lambda: client.call("GET", "brief") is None, "the key to expire")
     pair.wait_mirrored()
     pair.run("dr", "checkpoint")
-    for line in lines:
-        words = shlex.split(re.sub(r"\S+Z\b", good, line), comments=True)[1:]
+    for words in commands:
+        if "--at" in words:
+            words[words.index("--at") + 1] = good
         if words[0] == "settle-outage":
             with pytest.raises(ReplyError, match="may have expired"):
                 new.client().call("GET", "brief")
