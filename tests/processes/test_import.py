@@ -5,6 +5,7 @@ import re
 import signal
 import ssl
 import threading
+import time
 
 import pytest
 
@@ -103,6 +104,7 @@ def test_every_type_is_carried_and_a_second_run_writes_nothing(target, servers, 
     source = servers.start(kind)
     fill(ClusterClient([source]), large=8000)
     call(source, "SET", "largest", "x" * 2**24)
+    call(source, "DEBUG", "POPULATE", 50_000)
     assert "is the same here" in target.run(source)
     target.assert_same_as(source)
     [[_, _, idle_ms, _]] = target.client.call("XPENDING", "stream", "work", "-", "+", 9, "bob")
@@ -122,6 +124,30 @@ def test_a_cutover_loses_no_acknowledged_write(target, servers, kind):
         call(source, "SET", "late", 1)
     call(source, *re.search("CONFIG SET.*", output)[0].split())
     call(source, "SET", "late", 1)
+
+
+def test_keys_that_expire_while_they_are_copied_are_no_failure(target, servers):
+    source = servers.start("redis")
+    renew = "for i = 1, 3000 do redis.call('SET', i, ARGV[1], 'PX', 20 + i % 900) end"
+    target.launch(source, "--follow", "--pause", "20s")
+    target.wait_for("Following")
+    for turn in range(60):
+        call(source, "EVAL", renew, 0, turn)
+        time.sleep(0.05)
+    target.end(signal.SIGUSR1)
+
+
+def test_a_large_key_that_keeps_changing_is_named_if_the_pause_is_too_short(target, servers):
+    source = servers.start("redis")
+    call(source, "RPUSH", "{a}l", *range(30_000))
+    with writing(source) as acknowledged:
+        assert '"{a}l" keeps changing' in target.run(source, "--cutover", "--pause=1ms", expect=1)
+        before = acknowledged["{a}"]
+        wait_until(lambda: acknowledged["{a}"] > before, "more writes")
+        target.launch(source, "--follow", "--pause", "20s")
+        target.wait_for("Following")
+        target.end(signal.SIGUSR1)
+    target.assert_same_as(source)
 
 
 def test_a_cutover_is_exact_though_its_pause_ends_early(target, servers):
@@ -337,6 +363,7 @@ def test_another_harbor_is_followed_into_another_number_of_logs(target, init_sit
     nodes = old.processes("node")
     fill(old.client(), large=6000)
     assert "cannot cut over" in target.run(nodes[0]["client"], "--cutover", expect=1)
+    assert "itself" in target.run(target.site.processes("node")[1]["client"], expect=2)
     with writing(nodes[0]["client"]):
         target.launch(nodes[0]["client"], "--follow")
         target.wait_for("Following")

@@ -1,6 +1,6 @@
 #include "cli/migrate/copier.h"
 
-#include <deque>
+#include "cli/load/clock.h"
 
 namespace harbor::migrate {
 namespace {
@@ -9,22 +9,32 @@ using Wanted = KeyPager::Wanted;
 
 // Keys are read side by side until they are expected to take this much.
 constexpr size_t kRoundBytes = 16 * kMiB;
+constexpr int kMostTries = 3;
 
 }  // namespace
 
 void Copier::Copy(std::vector<Bytes> keys, Occasion occasion) {
   std::ranges::sort(keys);
   keys.erase(std::ranges::unique(keys).begin(), keys.end());
-  ReadFirstParts(std::move(keys), Wanted::kAll, [&](std::vector<KeyPart> parts) {
+  const auto copy = [&](std::vector<KeyPart> parts) {
     for (const KeyPart& part : parts) {
       if (!part.last) CopyLarge(part.key, occasion);
     }
+    const size_t collections = std::ranges::count_if(parts, IsCollection, &KeyPart::type);
+    meets_strings_ = 4 * collections < parts.size();
     std::erase_if(parts, [](const KeyPart& part) { return !part.last; });
     CopySmall(std::move(parts), occasion);
-  });
+  };
+  for (int i = 0; i < kMostTries && !keys.empty(); ++i) {
+    ReadFirstParts(std::move(keys), Wanted::kAll, copy);
+    keys = std::exchange(raced_, {});
+  }
+  for (const Bytes& key : keys) {
+    context_.tally.AddFailure(key, "a client of this cluster keeps writing it");
+  }
 }
 
-void Copier::CopyChangedStreams() {
+std::vector<Bytes> Copier::FindChangedStreams() {
   std::vector<Bytes> streams;
   for (const auto& [key, state] : stream_states_) {
     streams.push_back(key);
@@ -37,7 +47,7 @@ void Copier::CopyChangedStreams() {
       if (now && now->stream_state != stream_states_.at(part.key)) changed.push_back(part.key);
     }
   });
-  Copy(std::move(changed), Occasion::kChange);
+  return changed;
 }
 
 void Copier::ReadFirstParts(std::vector<Bytes> keys, Wanted wanted,
@@ -47,19 +57,21 @@ void Copier::ReadFirstParts(std::vector<Bytes> keys, Wanted wanted,
   std::vector<KeyPager*> open;
   for (Bytes& key : keys) {
     open.push_back(&pagers.emplace_back(context_.source, std::move(key), wanted));
+    if (meets_strings_ && wanted == Wanted::kAll) pagers.back().PresumeString();
   }
   std::vector<KeyPart> parts;
   size_t part_bytes = 0;
   while (!open.empty()) {
     std::vector<Question> questions;
-    for (size_t bytes = 0; questions.size() < open.size() && bytes < kRoundBytes;) {
-      const KeyPager& pager = *open[questions.size()];
-      bytes += pager.expected_bytes();
-      questions.push_back(pager.Next());
+    size_t asked = 0;
+    for (size_t bytes = 0; asked < open.size() && bytes < kRoundBytes; ++asked) {
+      bytes += open[asked]->expected_bytes();
+      open[asked]->Ask(questions);
     }
     std::vector<load::Reply> replies = Ask(questions);
-    for (size_t i = 0; i < replies.size(); ++i) {
-      open[i]->Hear(std::move(replies[i]));
+    std::span unheard(replies);
+    for (size_t i = 0; i < asked; ++i) {
+      open[i]->Hear(unheard);
       if (open[i]->failure().empty() && !open[i]->has_part()) continue;
       KeyPager done = std::move(*std::exchange(open[i], nullptr));
       if (done.has_part()) {
@@ -79,8 +91,11 @@ void Copier::ReadFirstParts(std::vector<Bytes> keys, Wanted wanted,
 std::optional<KeyPart> Copier::ReadNextPart(KeyPager& pager) {
   while (pager.failure().empty()) {
     if (pager.has_part()) return pager.TakePart();
-    const Question question = pager.Next();
-    pager.Hear(std::move(Ask({&question, 1})[0]));
+    std::vector<Question> questions;
+    pager.Ask(questions);
+    std::vector<load::Reply> replies = Ask(questions);
+    std::span unheard(replies);
+    pager.Hear(unheard);
   }
   context_.tally.AddFailure(pager.key(), pager.failure());
   return std::nullopt;
@@ -176,6 +191,7 @@ void Copier::CopySmall(std::vector<KeyPart> parts, Occasion occasion) {
 }
 
 void Copier::CopyLarge(const Bytes& key, Occasion occasion) {
+  const Instant start = load::Now();
   KeyFacts facts = FactsOf({key})[0];
   const bool surely_differs = occasion == Occasion::kChange || facts.target.type == KeyType::kNone;
   if (!surely_differs || !MayWrite(facts)) {
@@ -191,8 +207,10 @@ void Copier::CopyLarge(const Bytes& key, Occasion occasion) {
   if (!written) return;
   facts.source = *written;
   Count(key, facts);
-  context_.tally.AddLargeCopy(key, written->elements);
   if (occasion != Occasion::kCopy) ReadBack({key}, {&facts.source, 1});
+  if (occasion == Occasion::kChange) {
+    context_.tally.AddLargeCopy({key, written->elements, load::Now() - start});
+  }
 }
 
 std::optional<KeyDigest> Copier::WriteInParts(const Bytes& key, KeyFacts facts) {
@@ -220,10 +238,9 @@ std::optional<KeyDigest> Copier::WriteInParts(const Bytes& key, KeyFacts facts) 
 
 bool Copier::WasWritten(const Bytes& key, const KeyOutcome& outcome) {
   using enum KeyOutcome::Kind;
-  if (outcome.kind == kWritten) return true;
-  context_.tally.AddFailure(
-      key, outcome.kind == kInvalid ? outcome.reason : "a client of this cluster is writing it");
-  return false;
+  if (outcome.kind == kChanged) raced_.push_back(key);
+  if (outcome.kind == kInvalid) context_.tally.AddFailure(key, outcome.reason);
+  return outcome.kind == kWritten;
 }
 
 void Copier::ReadBack(const std::vector<Bytes>& keys, std::span<const KeyDigest> written) {

@@ -35,7 +35,7 @@ class Copier {
   void Copy(std::vector<Bytes> keys, Occasion occasion);
   // Redis reports no change to a stream's groups. This looks at those of every stream that it has
   // met.
-  void CopyChangedStreams();
+  std::vector<Bytes> FindChangedStreams();
 
  private:
   // Shows the first part of each key, some at a time.
@@ -55,7 +55,7 @@ class Copier {
   void Count(const Bytes& key, const KeyFacts& facts);
   void CopySmall(std::vector<KeyPart> parts, Occasion occasion);
   void CopyLarge(const Bytes& key, Occasion occasion);
-  // Yields the digest of what it wrote, unless it has added a failure.
+  // Yields the digest of what it wrote, if it wrote all.
   std::optional<KeyDigest> WriteInParts(const Bytes& key, KeyFacts facts);
   bool WasWritten(const Bytes& key, const KeyOutcome& outcome);
   void ReadBack(const std::vector<Bytes>& keys, std::span<const KeyDigest> written);
@@ -63,6 +63,9 @@ class Copier {
   const CopyContext context_;
   const std::stop_token stop_;
   SourceClient client_;
+  std::vector<Bytes>
+      raced_;  // The target's key changed just before its write. It may have expired.
+  bool meets_strings_ = false;  // Whether most of the last keys were.
   std::unordered_map<Bytes, uint64_t> stream_states_;
 };
 

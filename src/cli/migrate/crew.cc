@@ -18,6 +18,7 @@ struct Crew::Worker {
 
   Copier copier;
   std::vector<Bytes> batch;
+  std::vector<Bytes> changed_streams;
   boost::asio::thread_pool thread{1};
 };
 
@@ -48,11 +49,16 @@ void Crew::Finish() {
   WaitForAllBut(0);
 }
 
-void Crew::CopyChangedStreams() {
+std::vector<Bytes> Crew::FindChangedStreams() {
   for (const auto& worker : workers_) {
-    Start(*worker, [&copier = worker->copier] { copier.CopyChangedStreams(); });
+    Start(*worker, [&one = *worker] { one.changed_streams = one.copier.FindChangedStreams(); });
   }
   WaitForAllBut(0);
+  std::vector<Bytes> all;
+  for (const auto& worker : workers_) {
+    std::ranges::move(worker->changed_streams, std::back_inserter(all));
+  }
+  return all;
 }
 
 void Crew::Send(Worker& worker) {

@@ -18,7 +18,7 @@ class Crew {
   // Waits while the copiers have enough to do. All keys up to a Finish have one occasion.
   void Add(Bytes key, Occasion occasion);
   void Finish();
-  void CopyChangedStreams();
+  std::vector<Bytes> FindChangedStreams();
 
  private:
   struct Worker;

@@ -9,7 +9,10 @@
 namespace harbor::migrate {
 namespace {
 
-constexpr Duration kFollowGap = 50ms;
+constexpr Duration kFollowGap = 250ms;
+// Every copy of a large key goes whole into the log, and over the link. So until the end, one that
+// keeps changing rests for this many times as long as its copy took.
+constexpr int kRestFactor = 20;
 constexpr Duration kSurveyGap = 1s;
 // A source counts as stopped once nothing has changed for this long.
 constexpr Duration kQuiet = 1s;
@@ -47,6 +50,9 @@ class Session {
   }
 
  private:
+  // What becomes of changed keys that are resting.
+  enum class Resting : uint8_t { kWait, kCopy };
+
   void OnWait() {
     if (activity_.empty()) return;
     if (console_.wants_stop()) FailStopped();
@@ -64,7 +70,7 @@ class Session {
       for (Bytes& key : keys) {
         crew_.Add(std::move(key), occasion);
       }
-      if (changes_ && changes_->are_many()) CopyChanges();
+      if (changes_ && changes_->are_many()) CopyChanges(Resting::kWait);
     });
     crew_.Finish();
     context_.notes.VisitUnseen([&](Bytes key) { crew_.Add(std::move(key), occasion); });
@@ -77,18 +83,28 @@ class Session {
     return tally().differing;
   }
 
-  void CopyChanges() {
+  void CopyChanges(Resting resting) {
     crew_.Finish();
-    for (const Bytes& key : changes_->Take()) {
+    changed_.merge(changes_->Take());
+    std::erase_if(rests_until_, [](const auto& rest) { return rest.second <= load::Now(); });
+    std::erase_if(changed_, [&](const Bytes& key) {
+      if (resting == Resting::kWait && rests_until_.contains(key)) return false;
       crew_.Add(key, Occasion::kChange);
-    }
+      return true;
+    });
     crew_.Finish();
+    for (const LargeCopy& copy : tally().TakeLargeCopies()) {
+      rests_until_[copy.key] = load::Now() + kRestFactor * copy.took;
+      if (copy.took > slowest_.took) slowest_ = copy;
+    }
   }
 
   // Carries and compares all that changed before the call.
-  void CatchUp() {
-    CopyChanges();
-    if (!context_.source.is_harbor()) crew_.CopyChangedStreams();
+  void CatchUp(Resting resting = Resting::kCopy) {
+    if (!context_.source.is_harbor()) {
+      std::ranges::move(crew_.FindChangedStreams(), std::inserter(changed_, changed_.end()));
+    }
+    CopyChanges(resting);
     RequireSound();
   }
 
@@ -106,9 +122,9 @@ class Session {
       if (console_.wants_stop()) return EndIfQuiet();
       const Instant start = load::Now();
       if (start < survey_at) {
-        CopyChanges();
+        CopyChanges(Resting::kWait);
       } else {
-        CatchUp();
+        CatchUp(Resting::kWait);
         survey_at = start + std::max(kSurveyGap, 10 * (load::Now() - start));
       }
       console_.show_progress(fmt::format("following, {} copied, {} behind",
@@ -135,11 +151,11 @@ class Session {
     constexpr int kMostRoundsWithoutGain = 10;
     constexpr int kMostPauses = 3;
     WriteGate gate(context_.source);
+    slowest_ = {};
     Duration shortest = Duration::max();
     for (int without_gain = 0, pauses = 0;
          without_gain < kMostRoundsWithoutGain && pauses < kMostPauses;) {
       if (console_.wants_stop()) FailStopped();
-      tally().TakeLargest();
       const Instant start = load::Now();
       CatchUp();
       const Duration took = load::Now() - start;
@@ -150,7 +166,7 @@ class Session {
       if (TryCutOver(gate)) return;
       ++pauses;
     }
-    const auto [elements, key] = tally().TakeLargest();
+    const auto& [key, elements, took] = slowest_;
     Fail(Fault::kRefused,
          "did not cut over, since catching up takes {} or more, and the pause may last {}.{} Allow "
          "more with --pause, or try when the source is quieter",
@@ -189,7 +205,7 @@ class Session {
 
   void Succeed() {
     context_.notes.Finish();
-    console_.say("Every key, value and deadline of the source is the same here.");
+    console_.say("Every key, value and deadline of the source was compared, and is the same here.");
   }
 
   Tally& tally() const { return context_.tally; }
@@ -199,6 +215,9 @@ class Session {
   const ImportConsole& console_;
   std::string activity_;  // Empty outside a pass.
   std::unique_ptr<Changes> changes_;
+  std::unordered_set<Bytes> changed_;  // And not copied since.
+  std::map<Bytes, Instant> rests_until_;
+  LargeCopy slowest_;
   Crew crew_;
 };
 
@@ -233,7 +252,11 @@ bool IsOutage(Fault fault) {
 void Import(ImportOptions options, Target& target, Notes& notes, Tally& tally,
             const ImportConsole& console) {
   // A wrong address or password fails at once.
-  load::Router{options.source.servers, options.source.credentials};
+  const std::string server =
+      load::Router(options.source.servers, options.source.credentials).Owner(0);
+  if (std::ranges::count(options.own_addresses, server) > 0) {
+    Fail(Fault::kInvalid, "--from names this cluster itself");
+  }
   if (const std::vector<std::string> others = FindOtherKeys(target, notes); !others.empty()) {
     console.say(fmt::format("This cluster has keys of its own, such as {}. {}", ListText(others),
                             options.may_replace

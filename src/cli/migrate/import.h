@@ -16,6 +16,7 @@ namespace harbor::migrate {
 
 struct ImportOptions {
   SourceOptions source;
+  std::vector<std::string> own_addresses;  // Where the target serves clients.
   bool follows = false;
   bool may_replace = false;
   Duration pause{};  // The longest for which a cutover may hold the source's writes.

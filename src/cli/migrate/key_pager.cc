@@ -68,6 +68,23 @@ KeyPart KeyPager::TakePart() {
   return part;
 }
 
+bool KeyPager::AsksDeadlineToo() const {
+  return step_ == Step::kShortString || step_ == Step::kFieldDeadlines ||
+         (step_ == Step::kElements && part_.type != KeyType::kStream && !ChecksFields());
+}
+
+void KeyPager::Ask(std::vector<Question>& questions) const {
+  questions.push_back(Next());
+  if (AsksDeadlineToo()) questions.push_back({slot_, {"PEXPIRETIME", key()}});
+}
+
+void KeyPager::Hear(std::span<Reply>& replies) {
+  const bool has_deadline = AsksDeadlineToo();
+  HearNext(std::move(replies[0]));
+  if (has_deadline && step_ == Step::kDeadline) HearNext(std::move(replies[1]));
+  replies = replies.subspan(1 + has_deadline);
+}
+
 Question KeyPager::Next() const {
   switch (step_) {
     case Step::kType:
@@ -116,7 +133,7 @@ Question KeyPager::NextElements() const {
   return {slot_, {scan, key(), paging_->cursor, "COUNT", count}};
 }
 
-void KeyPager::Hear(Reply reply) {
+void KeyPager::HearNext(Reply reply) {
   if (reply.IsError()) return HearError(reply);
   if (step_ == Step::kType) return HearType(reply.text);
   if (step_ == Step::kDeadline) return HearDeadline(reply.AsInteger());
@@ -196,7 +213,7 @@ void KeyPager::HearScan(const Reply& reply) {
       AddOnce(MemberKind::kScore, name, ScoreOf(page.At(++i)));
     } else {
       AddOnce(MemberKind::kField, name, page.At(++i).text);
-      if (source_->has_field_deadlines()) paging_->fields.push_back(name);
+      if (ChecksFields()) paging_->fields.push_back(name);
     }
   }
   if (paging_->cursor == "0") step_ = Step::kDeadline;

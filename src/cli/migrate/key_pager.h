@@ -8,7 +8,7 @@
 
 namespace harbor::migrate {
 
-// Reads one key of a source as parts, with ordinary commands, one at a time. It does no I/O. If the
+// Reads one key of a source as parts, with ordinary commands. It does no I/O. If the
 // key changes meanwhile, the parts are well formed but may mix its states, or begin again with a
 // first one. Dates are put on the target's clock.
 class KeyPager {
@@ -17,6 +17,12 @@ class KeyPager {
 
   KeyPager(const Source& source, Bytes key, Wanted wanted = Wanted::kAll);
 
+  // Saves the source a command if that is so, and otherwise costs it an error. Call it first.
+  void PresumeString() {
+    part_.type = KeyType::kString;
+    step_ = Step::kShortString;
+  }
+
   const Bytes& key() const { return part_.key; }
   // Why the key cannot be carried, if that is so. Nothing more may then be asked.
   const std::string& failure() const { return failure_; }
@@ -24,8 +30,9 @@ class KeyPager {
   KeyPart TakePart();
 
   // These are for a pager that has neither a failure nor a part.
-  Question Next() const;
-  void Hear(load::Reply reply);
+  void Ask(std::vector<Question>& questions) const;
+  // Takes the replies to its questions off the front.
+  void Hear(std::span<load::Reply>& replies);
   // About how many bytes it will hold after the next reply.
   size_t expected_bytes() const { return held_bytes_ + next_bytes_; }
 
@@ -55,7 +62,15 @@ class KeyPager {
     std::vector<Bytes> groups;  // Whose pending messages are yet to be read.
   };
 
+  bool ChecksFields() const {
+    return part_.type == KeyType::kHash && source_->has_field_deadlines();
+  }
+  // A lookup costs the source far less right after another of the same key. So a question that is
+  // likely to be the last but one takes the last along.
+  bool AsksDeadlineToo() const;
+  Question Next() const;
   Question NextElements() const;
+  void HearNext(load::Reply reply);
   void HearError(const load::Reply& reply);
   void HearType(BytesView name);
   void HearString(load::Reply reply);

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <map>
 #include <mutex>
+#include <vector>
 
 #include "core/base/error.h"
 #include "core/base/types.h"
@@ -14,6 +15,13 @@ inline std::string Quoted(BytesView key) {
   constexpr size_t kShownBytes = 200;
   return fmt::format("{:?}{}", key.substr(0, kShownBytes), key.size() > kShownBytes ? "..." : "");
 }
+
+// A key of several parts has changed, and was copied again.
+struct LargeCopy {
+  Bytes key;
+  uint64_t elements = 0;
+  Duration took{};
+};
 
 // What an import's threads have done. Thread-safe.
 class Tally {
@@ -34,20 +42,19 @@ class Tally {
     return failures_;
   }
 
-  void AddLargeCopy(const Bytes& key, uint64_t elements) {
+  void AddLargeCopy(LargeCopy copy) {
     const std::lock_guard lock(mutex_);
-    largest_ = std::max(largest_, {elements, key});
+    large_copies_.push_back(std::move(copy));
   }
-  // The size and name of the largest key that was copied in parts since the last call, or 0.
-  std::pair<uint64_t, Bytes> TakeLargest() {
+  std::vector<LargeCopy> TakeLargeCopies() {
     const std::lock_guard lock(mutex_);
-    return std::exchange(largest_, {});
+    return std::exchange(large_copies_, {});
   }
 
  private:
   mutable std::mutex mutex_;
   std::map<Bytes, std::string> failures_;
-  std::pair<uint64_t, Bytes> largest_;
+  std::vector<LargeCopy> large_copies_;
 };
 
 }  // namespace harbor::migrate

@@ -68,7 +68,7 @@ class ImportVerb : public Verb {
 
   int Run() override {
     const migrate::SourceUrl url = migrate::ParseSourceUrl(from_);
-    const migrate::ImportOptions options{
+    migrate::ImportOptions options{
         .source = {{url.address}, CredentialsFor(url), url.database.has_value()},
         .follows = follow_ || cutover_,
         .may_replace = replace_,
@@ -76,6 +76,7 @@ class ImportVerb : public Verb {
     if (options.pause < 1ms || options.pause > 1h)
       Fail(Fault::kInvalid, "--pause must be from 1ms to 1h");
     Admin admin(path_);
+    options.own_addresses = ClientAddresses(admin.config());
     admin.Run(admin.site().RefreshToChange());
     if (admin.view().settings.role.shown() != Role::kPrimary) {
       Fail(Fault::kRefused, "{} is not the primary, so it takes no writes", admin.config().name());
