@@ -1,0 +1,12 @@
+# A fenced owner wrote past a gap, and its heir aborted
+
+**Found by** the simulator, in seed 5519 at 31ec4f46.
+
+**Showed** A rack with a log's owner was cut off. An heir that read the log's spare extent stopped with a broken invariant. No acknowledged write was involved, but any heir that read that block would have stopped too.
+
+**Cause** Two tasks were storing entries. The first took entries 17 and 18 from the queue, and its stripe was fenced. Before the log had closed, the second got its turn, found the extent failed, and wrote entry 19 into the spare.
+Two holders that the heir's fence had not reached took it.
+
+**Fix** The log's writer refuses a stripe that does not follow its end.
+
+**Test** `LogWriter.WritesNothingBehindAStripeThatWasFenced`, which aborted before.
