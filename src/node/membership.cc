@@ -163,7 +163,8 @@ void Membership::HeedLevel(const Settings& settings) {
 // The level passes a running node only if that is evicted, or etcd has been restored or rebuilt.
 Task<> Membership::UntilOutgrown() {
   while (true) {
-    HeedLevel(cluster_.settings());
+    // Empty nodes may found another cluster in a lost etcd, and `recover` then needs this one.
+    if (cluster_.settings().id == identity_->cluster) HeedLevel(cluster_.settings());
     co_await cluster_.changed().Wait();
   }
 }

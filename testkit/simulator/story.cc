@@ -282,7 +282,15 @@ void Story::LoseEtcdAfterUnseenLosses(Site& site) {
 }
 
 void Story::CompleteRecovery(Site& site, const Operator::Verb& recover) {
-  operator_.Complete("recover", recover);
+  // An empty node exits if another, of a later release, has founded a cluster in the lost etcd.
+  const auto start_refused_nodes = [&] {
+    if (deployment_.plan().ceiling < FormatLevel::kNewest) site.BootStopped();
+  };
+  operator_.Complete("recover", [&] {
+    start_refused_nodes();
+    return recover();
+  });
+  start_refused_nodes();
 
   // What was said to the empty etcd has to be said again.
   site.PausePeers(false);

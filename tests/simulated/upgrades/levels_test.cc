@@ -190,6 +190,23 @@ TEST(Levels, OutlastALostEtcdAndAnEarlierReleasesRecover) {
   alone.Finish();
 }
 
+TEST(Levels, AClusterThatAnEmptyNodeFoundsInALostEtcdStopsNoOldNode) {
+  Upgrading alone(MakePlan(Topology::kAlone));
+  Site& site = alone.primary();
+  Settings stray = site.view().settings;
+  stray.id = ClusterId{Raw(stray.id) + 2};
+  stray.level = kNew;
+  // As its watch shows them, if the new etcd's revisions have caught up.
+  for (Node& node : site.nodes()) {
+    const auto entered = node.machine.Enter();
+    node.core->cluster().Learn({SettingsKey(), PackMeta(stray), 1'000'000});
+  }
+  alone.RunFor(1s);
+  for (const Node& node : site.nodes()) {
+    EXPECT_TRUE(node.machine.running()) << node.name();
+  }
+}
+
 TEST(Levels, OutlastAnEtcdFromBeforeFinalizing) {
   Upgrading alone(MakePlan(Topology::kAlone));
   Site& site = alone.primary();
