@@ -203,6 +203,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A standby refused a script that only read](standby-refuses-a-reading-script.md)
 - [A transaction committed without a script that its node did not know](transaction-commits-without-an-unknown-script.md)
 - [A transaction that spanned a promotion committed without its script](transaction-commits-without-its-script.md)
+- [A fenced owner wrote past a gap, and its heir aborted](fenced-owner-writes-past-a-gap.md)
 
 ## 13. A small fault of a disk was taken for a large one
 
@@ -483,3 +484,4 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A branch of a moment in an outage served expired keys](branch-in-an-outage-serves-expired-keys.md)
 - [A late replay of the journal left a copy that nothing deleted](late-replay-leaves-an-unknown-copy.md)
 - [`branch drop` believed an etcd that had just been emptied](drop-believes-an-emptied-etcd.md)
+- [A stray cluster's level stopped nodes that had data](stray-cluster-stops-old-nodes.md)
