@@ -16,6 +16,8 @@
   busy       4 + 16 nodes and 40 logs, at 50,000 a second on each node
   promoted   4 logs at 50,000 a second on 18 nodes, and then on their standby, once promoted
   branch     healthy, with and without a branch at a tenth of the load; the time to make one
+  backup     healthy, with and without a backup that takes bases, or follows
+  agents     MB/s of backing up 4 GB and of restoring it, with 1, 2 and 4 agents
   many       400 + 200 nodes at 100,000 a second, with one lost
   thousand   each node's work among 100 and 1,000 nodes; then each site loses a failure domain
   rate       one log with 2,048 and 16,000 writes in flight, beside Valkey and Kvrocks
@@ -38,6 +40,7 @@ from dataclasses import dataclass, replace
 from functools import partial
 from statistics import mean
 
+from backups import backup_rates, running_agent
 from harness import Json, describe_worst, scrape, slowed, stages_between, stolen, stuttering
 from rig import Rig, require, wait_until
 from systems import KvrocksNoSync, Setup, System, Valkey, compaction_seconds, cpu_seconds, sockets
@@ -61,6 +64,11 @@ def worst_lag(run: Json, first_second: int, end_second: int | None) -> float:
     ticks = round(1000 / run["series"]["tick_ms"])
     return float(max(run["series"]["worst_lag_ms"][first_second * ticks:
                                                    end_second and end_second * ticks]))
+
+
+def lag_p99(run: Json) -> float:
+    require(run["kept_up"], "the load is acknowledged in time")
+    return float(run["worst_lag_ms"]["p99"])
 
 
 def lag_figures(run: Json) -> Figures:
@@ -247,10 +255,6 @@ class Rows:
             pair.rig.run_bench("--server", address, "--rate", pair.rate // 10, "--seconds", seconds,
                                "--start-at", f"{start:.3f}", "--lag", "none")
 
-        def lag(run: Json) -> float:
-            require(run["kept_up"], "the load is acknowledged in time")
-            return float(run["worst_lag_ms"]["p99"])
-
         seconds = self.options.seconds
         with self.pair(20, 40, 100_000, fill=False) as pair:
             for tenths in (1, 9):
@@ -260,8 +264,8 @@ class Rows:
                        " ".join(f"{time_to_create():.1f}" for _ in range(3)))
             alone, beside = [], []
             for _ in range(3):
-                alone.append(lag(pair.load(seconds)))
-                beside.append(lag(pair.load(seconds, meddle=partial(drill, create()[0]))))
+                alone.append(lag_p99(pair.load(seconds)))
+                beside.append(lag_p99(pair.load(seconds, meddle=partial(drill, create()[0]))))
                 pair.rig.verb("dr", "branch", "drop", "drill")
             yield "worst log's lag p99 alone, ms", " ".join(f"{ms:.0f}" for ms in alone)
             yield "beside a branch", " ".join(f"{ms:.0f}" for ms in beside)
@@ -270,6 +274,21 @@ class Rows:
                 run = pair.load(10, meddle=lambda start: took.append(time_to_create(*at)))
                 yield f"seconds to make one under load {' '.join(at)}", took[-1]
                 yield f"lag meanwhile {' '.join(at)}, max ms", run["worst_lag_ms"]["max"]
+
+    def backup(self) -> Figures:
+        lags: dict[str, list[float]] = {"alone": [], "during a base": [], "beside a follower": []}
+        with self.pair(20, 40, 100_000) as pair:
+            for _ in range(3):
+                lags["alone"].append(lag_p99(pair.load(self.options.seconds)))
+                for what, follows in (("during a base", False), ("beside a follower", True)):
+                    with running_agent(pair.rig, follows):
+                        lags[what].append(lag_p99(pair.load(self.options.seconds)))
+        for what, runs in lags.items():
+            yield f"worst log's lag p99 {what}, ms", " ".join(f"{ms:.0f}" for ms in runs)
+
+    def agents(self) -> Figures:
+        with self.pair(8, 18, 0, fill=False, logs_a_node=4) as pair:
+            yield from backup_rates(pair.rig, round(self.options.fill * 4e9))
 
     def stutter(self) -> Figures:
         with self.pair(20, 40, 100_000) as pair:
@@ -460,7 +479,8 @@ class Rows:
 
 def main() -> None:
     rows = ["healthy", "stutter", "kill", "pause", "faults", "overload", "cpu", "mixed", "logs",
-            "busy", "promoted", "branch", "many", "thousand", "rate", "single", "light"]
+            "busy", "promoted", "branch", "backup", "agents",
+            "many", "thousand", "rate", "single", "light"]
     victims = ["primary-owner", "primary-lander", "dr-owner", "lander", "dr-holder"]
     parser = common_options(__doc__, rows, seconds=90)
     add = parser.add_argument

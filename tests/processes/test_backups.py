@@ -2,7 +2,9 @@
 
 import json
 import os
+import re
 import signal
+from datetime import datetime
 
 import pytest
 
@@ -10,6 +12,7 @@ from harness import ReplyError, Writer, harbor, harbor_json, wait_until
 from harness.manual import commands_of
 from harness.s3_server import SECRET_KEY, S3Server
 from harness.waiting import mark
+from testkit.launcher.stages import scrape
 
 TRIMMING = {"log.retention": "0"}
 READS = [("GET", "text"), ("GET", "large"), ("GET", "balance"), ("HGETALL", "hash"),
@@ -75,6 +78,11 @@ def test_the_manuals_commands_bring_back_every_type_of_key(start_pair, new_site,
                 new.client().call("GET", "brief")
         harbor(*[word for word in words if word != "--follow"], cwd=tmp_path)
 
+    assert pair.status("dr")["backup"]["time_ms"] > datetime.fromisoformat(good).timestamp() * 1000
+    assert pair.status("primary")["backup"] is None
+    metrics = "".join(scrape(f"http://{node['http']}") for node in pair.processes("dr", "node"))
+    assert min(map(float, re.findall(r"^harbor_backup_time_seconds\S* (.*)", metrics, re.M))) > 0
+
     restored = new.client()
     assert [got == wanted for got, wanted in zip(restored.pipeline(READS), expected)] == [True] * 9
     assert restored.call("GET", "brief") is None
@@ -134,7 +142,8 @@ def test_agents_outlast_kills_and_a_stopped_store(start_pair, new_site, s3, tmp_
     new = new_site()
     assert harbor_json("backup", "restore", "-c", new.config, "--from", *url,
                        "--logs", "0-2")["logs_left"] == 1
-    assert new.run("promote", "--force", "--yes", expect=1)
+    new.run("promote", "--force", "--yes", expect=1)
+    assert "restoring" in [advice["topic"] for advice in new.status()["advice"]]
     new.run("backup", "restore", "--from", *url)
     keys = list(writer.acknowledged)
     assert dict(zip(keys, new.client().pipeline([("GET", key) for key in keys]))) == \

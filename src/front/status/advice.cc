@@ -269,7 +269,11 @@ void AdviseOnSource(const Report& report, AdviceList& advice) {
   const SourceReport& source = *report.source;
   const bool any_open = std::ranges::any_of(report.logs, &LogReport::open);
   const std::string name = source.name.value_or("The source");
-  if (source.lag.logs_seeding > 0) {
+  if (report.role.Is<roles::Restoring>()) {
+    advice.push_back({Severity::kNote, "restoring",
+                      "This cluster is being restored from a backup, and serves nothing yet.",
+                      "If `harbor backup restore` has stopped, run it again."});
+  } else if (source.lag.logs_seeding > 0) {
     advice.push_back({Severity::kNote, "seeding",
                       fmt::format("This standby is being seeded, with {} to go.",
                                   CountText(source.lag.logs_seeding, "log", "logs")),

@@ -9,6 +9,7 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
+Json ToJson(const BackupReport& backup);
 Json ToJson(const NodeReport& node);
 Json ToJson(const LogPeerReport& peer);
 Json ToJson(const OpenGaps& gaps);
@@ -132,6 +133,8 @@ Json ToJson(const RepairReport& repair) {
           FIELD(repair, bytes_waiting)};
 }
 
+Json ToJson(const BackupReport& backup) { return {FIELD(backup, time_ms), FIELD(backup, age_ms)}; }
+
 Json ToJson(const HistoryReport& history) {
   return {FIELD(history, keep_ms),   FIELD(history, floor_ms), FIELD(history, since_ms),
           FIELD(history, reach_ms),  FIELD(history, bytes),    FIELD(history, disk_bytes),
@@ -164,6 +167,7 @@ std::string ReportJson(const Report& report) {
                      FIELD(report, repair),
                      FIELD(report, storage),
                      FIELD(report, history),
+                     FIELD(report, backup),
                      FIELD(report, advice),
                      FIELD(report, nodes),
                      FIELD(report, logs),

@@ -324,6 +324,16 @@ StorageReport ReportStorage(const std::vector<NodeReport>& nodes,
   return storage;
 }
 
+std::optional<BackupReport> ReportBackup(const Survey& survey, std::span<const Holding> logs) {
+  const auto reached = [](const Holding& claim) {
+    return claim.log != nullptr ? claim.log->past.backup_ms : std::nullopt;
+  };
+  if (logs.empty() || !reached(*std::ranges::max_element(logs, {}, reached))) return std::nullopt;
+  const WallMs time_ms = reached(*std::ranges::min_element(logs, {}, reached)).value_or(0);
+  if (time_ms == 0) return BackupReport{};
+  return BackupReport{time_ms, std::max<int64_t>(survey.time_ms - time_ms, 0)};
+}
+
 HistoryReport ReportHistory(const Survey& survey, std::span<const Holding> logs) {
   const auto [keep_ms, floor_ms] = survey.view.settings.KeptHistory();
   HistoryReport history{keep_ms, floor_ms};
@@ -419,6 +429,7 @@ Report BuildReport(const Survey& survey) {
   report.repair = ReportRepair(survey, claims, report.stripes.logs_unsurveyed == 0);
   std::ranges::transform(settings.branches.all, std::back_inserter(report.branches), &Branch::name);
   report.branches_lack_space = IsDownTo(survey.view, Headroom::kLow);
+  report.backup = ReportBackup(survey, std::span(claims).first(settings.logs));
   report.history = ReportHistory(survey, std::span(claims).first(settings.logs));
   report.storage = ReportStorage(report.nodes, claims);
   report.storage.exhausted = !HasRoomForDeletes(survey.view);

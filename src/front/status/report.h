@@ -148,6 +148,13 @@ struct HistoryReport {
   bool giving_way = false;  // Disks are filling, so it shrinks towards the floor.
 };
 
+// The date that every log's latest backup has reached, and its age. Empty while some log has none,
+// or cannot tell.
+struct BackupReport {
+  std::optional<WallMs> time_ms;
+  std::optional<int64_t> age_ms;
+};
+
 enum class Severity : uint8_t { kCritical, kWarning, kNote };
 
 struct Advice {
@@ -176,6 +183,7 @@ struct Report {
   RepairReport repair;
   StorageReport storage;
   HistoryReport history;
+  std::optional<BackupReport> backup;  // If one was ever begun from this cluster.
   std::vector<std::string> branches;
   bool branches_lack_space = false;
   std::vector<NodeReport> nodes;  // By name, with numbers in order.

@@ -249,6 +249,10 @@ std::string ReportScreen(const Report& report, bool color) {
   screen.Row("Repair", RepairText(report));
   screen.Row("Disks", DiskText(report.storage));
   if (report.history.keep_ms > 0) screen.Row("History", HistoryText(report.history));
+  if (report.backup) {
+    const std::optional<int64_t> age_ms = report.backup->age_ms;
+    screen.Row("Backup", age_ms ? SpanText(*age_ms) + " old" : "not known to have every log");
+  }
   screen.Gap();
   ShowAdvice(report.advice, screen);
   return screen.text();

@@ -196,6 +196,16 @@ void AddHistory(const Series& node, const NodeStatus& status) {
              "The date from which all of this node's logs can be read.");
 }
 
+void AddBackup(const Series& node, const NodeStatus& status) {
+  std::optional<WallMs> least_ms;
+  for (const LogStatus& log : status.logs) {
+    if (log.open) least_ms = std::min(least_ms.value_or(INT64_MAX), log.past.backup_ms.value_or(0));
+  }
+  if (!least_ms) return;
+  node.Gauge("harbor_backup_time_seconds", *least_ms / 1000.0,
+             "The date that all of this node's logs have reached in a backup, or 0.");
+}
+
 void AddClients(const Series& node, const RespCounters& clients) {
   node.Counter("harbor_client_commands_total", clients.commands, "Commands received.");
   node.Counter("harbor_client_writes_total", clients.writes, "Writes and transactions answered.");
@@ -258,6 +268,7 @@ std::string MetricsText(const NodeFigures& figures) {
   }
   AddStripes(node, status, figures.view.settings.code);
   AddHistory(node, status);
+  AddBackup(node, status);
   AddClients(node, figures.clients);
   AddStages(node);
   AddCalls(node);
