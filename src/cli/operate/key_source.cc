@@ -10,13 +10,12 @@ constexpr CallOptions kPageCall{Priority::kRead, 60s};
 
 }  // namespace
 
-std::vector<Bytes> KeysForOneCall(std::span<const Bytes> keys) {
+std::span<const Bytes> KeysForOneCall(std::span<const Bytes> keys) {
   size_t count = 0;
   for (size_t bytes = 0; count < std::min(keys.size(), kKeysPerCall) && bytes < kMiB; ++count) {
     bytes += keys[count].size();
   }
-  const std::span<const Bytes> first = keys.first(count);
-  return {first.begin(), first.end()};
+  return keys.first(count);
 }
 
 KeySource::KeySource(Site& site, LogId log, Filter filter) : site_(site), log_(log) {
@@ -37,7 +36,8 @@ Task<std::vector<HeldPart>> KeySource::Next() {
     keys_ = std::move(names.keys);
     next_ = 0;
   }
-  co_return co_await Read(KeysForOneCall(std::span(keys_).subspan(next_)));
+  const std::span<const Bytes> some = KeysForOneCall(std::span(keys_).subspan(next_));
+  co_return co_await Read({some.begin(), some.end()});
 }
 
 Task<std::vector<HeldPart>> KeySource::Read(std::vector<Bytes> keys) {

@@ -6,7 +6,7 @@
 namespace harbor {
 
 // As many of the first keys as one call should name.
-std::vector<Bytes> KeysForOneCall(std::span<const Bytes> keys);
+std::span<const Bytes> KeysForOneCall(std::span<const Bytes> keys);
 
 // Reads whole keys from a log that stands still, as a frozen branch's does. It outlasts the log's
 // moves.

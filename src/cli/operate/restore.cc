@@ -12,12 +12,14 @@ namespace harbor {
 namespace {
 
 using Step = RestorePlan::Step;
+using Steps = std::vector<std::optional<Step>>;
 using Outcome = WriteOutcomes::Outcome;
 
 // With two names, making a plan does not stop a restore that is writing.
 constexpr std::string_view kBranchForWrites = "restore";
 constexpr std::string_view kBranchForPlans = "restore-plan";
 
+constexpr size_t kComparisonsAtOnce = 4;  // For each log.
 constexpr size_t kMostPlanBytes = 8192 * kMiB;
 constexpr size_t kBytesPerKey = 80;  // Beside its own.
 // Logs read one date up to 100 ms apart, so the date for an undo lies this far from any write that
@@ -39,10 +41,10 @@ struct Work {
   uint64_t compared = 0;
 };
 
-Task<KeyStates> StatesOf(Site& site, LogId log, std::vector<Bytes> keys) {
+Task<KeyStates> StatesOf(Site& site, LogId log, std::span<const Bytes> keys) {
   KeyStates all;
   while (all.states.size() < keys.size()) {
-    ReadKeyStates request{log, KeysForOneCall(std::span(keys).subspan(all.states.size()))};
+    ReadKeyStates request{log, {keys.begin() + std::ssize(all.states), keys.end()}};
     KeyStates page = co_await site.CallOwner(std::move(request), ReadKeyStates::kCall);
     page.states.insert(page.states.begin(), all.states.begin(), all.states.end());
     all = std::move(page);
@@ -60,18 +62,34 @@ std::optional<Step> StepFor(const KeyState& then, const KeyState& now, const Log
   return exists ? Step::kReplace : Step::kRecreate;
 }
 
-// What each key needs, if anything.
-Task<std::vector<std::optional<Step>>> Compare(Work& work, LogId log, std::vector<Bytes> keys) {
+Task<Steps> CompareSome(Work& work, LogId log, std::span<const Bytes> keys) {
   auto read = co_await ForEach<KeyStates>(2, 2, [&](size_t side) {
     return side == 0 ? StatesOf(work.source, work.branch.LogFor(log), keys)
                      : StatesOf(work.primary, log, keys);
   });
   LogTime time(read[1]->now_ms);
   time.gaps = read[1]->gaps;
-  std::vector<std::optional<Step>> steps(keys.size());
+  Steps steps(keys.size());
   std::ranges::transform(
       read[0]->states, read[1]->states, steps.begin(),
       [&](const auto& then, const auto& now) { return StepFor(then, now, time); });
+  work.order.progress(work.compared += keys.size(), "keys compared");
+  co_return steps;
+}
+
+// What each key needs, if anything.
+Task<Steps> Compare(Work& work, LogId log, std::span<const Bytes> keys) {
+  Steps steps(keys.size());
+  Gather<Steps> calls;
+  for (size_t sent = 0; sent < keys.size() || calls.pending() > 0;) {
+    while (sent < keys.size() && calls.pending() < kComparisonsAtOnce) {
+      const std::span<const Bytes> some = KeysForOneCall(keys.subspan(sent));
+      calls.Add(sent, CompareSome(work, log, some));
+      sent += some.size();
+    }
+    auto done = (co_await calls.Next()).value();
+    std::ranges::copy(*done.result, &steps[done.tag]);
+  }
   co_return steps;
 }
 
@@ -107,20 +125,16 @@ Task<std::vector<Bytes>> FindChangedKeys(Work& work, LogId log) {
 }
 
 Task<RestorePlan::Log> PlanLog(Work& work, LogId log) {
-  const std::vector<Bytes> changed = co_await FindChangedKeys(work, log);
+  std::vector<Bytes> changed = co_await FindChangedKeys(work, log);
+  const Steps steps = co_await Compare(work, log, changed);
   RestorePlan::Log plan;
-  for (size_t done = 0; done < changed.size();) {
-    std::vector<Bytes> keys = KeysForOneCall(std::span(changed).subspan(done));
-    for (const std::optional<Step> step : co_await Compare(work, log, std::move(keys))) {
-      const Bytes& key = changed[done++];
-      ++work.compared;
-      work.plan.unchanged += step ? 0 : 1;
-      if (!step) continue;
-      plan.keys.push_back(key);
+  for (size_t i = 0; i < steps.size(); ++i) {
+    if (const std::optional<Step>& step = steps[i]) {
+      plan.keys.push_back(std::move(changed[i]));
       plan.steps.push_back(*step);
     }
-    work.order.progress(work.compared, "keys compared");
   }
+  work.plan.unchanged += changed.size() - plan.keys.size();
   co_return plan;
 }
 
@@ -137,9 +151,15 @@ class LogRestore {
         changed_(keys_.size()) {}
 
   Task<> Run() {
-    for (std::vector<HeldPart> parts; !(parts = co_await past_.Next()).empty();) {
+    Gather<std::vector<HeldPart>> reading;
+    while (true) {
+      if (reading.pending() == 0) reading.Add(0, past_.Next());
+      std::vector<HeldPart> parts = std::move(*(co_await reading.Next()).value().result);
+      if (parts.empty()) break;
+      const bool ends_a_key = parts.back().part.last;
+      if (ends_a_key) reading.Add(0, past_.Next());
       co_await WriteFirstParts(std::move(parts));
-      past_.SkipRestOfKey();
+      if (!ends_a_key) past_.SkipRestOfKey();
       work_.order.progress(work_.restored.written, "keys restored");
     }
     // The change may be our own, by a call whose answer was lost.
