@@ -53,6 +53,8 @@ def main() -> None:
             fill(200, "a")
             time_undoing("200 of 200 strings", 200, partial(fill, 200, "b"))
             fill(5 * args.most, "a")
+            time_undoing("200, just after the others were written", 200, partial(fill, 200, "b"))
+            harbor("checkpoint", "-c", f"{folder}/dr.toml")
             for count in (200, args.most // 10, args.most):
                 time_undoing(f"{count:,} of {5 * args.most:,} strings", count,
                              partial(fill, count, "b"))

@@ -27,7 +27,7 @@ Task<typename Request::Reply> Answer(OpenLog& open_log, typename ReadJob<Request
                                      Request request) {
   const auto job = std::make_shared<ReadJob<Request>>(read, std::move(request));
   // It is of a moment before its parent's first entry. Any other empty log would await a seed.
-  if (IsBranchLog(request.log) && open_log.whole() && co_await open_log.ConfirmLast() == 0) {
+  if (IsBranchLog(open_log.id()) && open_log.whole() && co_await open_log.ConfirmLast() == 0) {
     job->Run(Reading::Create(EmptySnapshot(), {})->transaction());
   } else {
     co_await open_log.served()->Read(job).Get();

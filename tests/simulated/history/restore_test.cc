@@ -300,6 +300,11 @@ TEST(KeySource, GivesEachKeyOfAFrozenBranchOnce) {
   *deploy.Attempt(
       WithFrozenBranch(console, {"read", *deploy.Moment(deploy.dr(), deploy.order.time)}, read));
   EXPECT_EQ(all, deploy.good);
+
+  all.clear();
+  const PastMoment before_any_entry{.points = {{}, {}}};
+  *deploy.Attempt(WithFrozenBranch(console, {"read", before_any_entry}, read));
+  EXPECT_TRUE(all.empty());
 }
 
 }  // namespace
