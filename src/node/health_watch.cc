@@ -33,6 +33,8 @@ constexpr size_t kFewestFellows = 3;
 // In a large site, each change of the view would shift all the fellows, at a handshake each.
 constexpr size_t kManyNodes = 64;
 constexpr Duration kKeepFellows = 1min;
+// If its fellows are late too, all nodes may be, and their questions make them later.
+constexpr Duration kRestAmongTheLate = 1s;
 constexpr CallOptions kAskOptions{Priority::kCommit, 5s};
 constexpr Duration kStragglerWait = 100ms;
 
@@ -199,7 +201,7 @@ std::vector<NodeId> HealthWatch::PickFellows() {
 }
 
 Task<HealthWatch::Fellows> HealthWatch::AskFellows() {
-  const Instant start = Now();
+  const Instant start = asked_at_ = Now();
   Gather<Delays> answers;
   for (const NodeId fellow : PickFellows()) {
     answers.Add(answers.pending(), cluster_.Call(fellow, GetDelays{}, kAskOptions));
@@ -253,8 +255,10 @@ Task<> HealthWatch::AwaitSlowness() {
   while (true) {
     co_await sampled_.Wait();
     if (CountShunned(view) >= MostShunned(view)) continue;
+    const Instant began = Now();
     const std::optional<Symptom> symptom = co_await Find(StandsOut);
     if (symptom) co_return co_await ShunIfThereIsRoom(*symptom);
+    if (asked_at_ >= began && view.members.size() > kManyNodes) co_await Sleep(kRestAmongTheLate);
   }
 }
 

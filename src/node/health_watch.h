@@ -86,6 +86,7 @@ class HealthWatch {
   std::vector<LogId> owned_;  // Kept only while there is something to tell their heirs.
   std::vector<NodeId> fellows_;
   Instant picked_at_{};
+  Instant asked_at_{};
   SpeedCheck speed_;
   bool may_be_slowed_ = false;  // In the last period.
   Signal sampled_;

@@ -23,6 +23,8 @@ namespace {
 constexpr Duration kSettleTime = 1s;
 // So that the first nodes of a site to start do not try to adopt everything.
 constexpr size_t kMaxOpening = 16;
+// Heirs of more logs than this are likelier to be waiting for etcd than to need stand-ins.
+constexpr int64_t kClaimsInATurn = 512;
 constexpr Duration kHandOverWait = 3s;
 constexpr Duration kClaimPause = 300ms;
 constexpr Duration kHeirCheckTime = 2s;
@@ -144,7 +146,7 @@ Task<> LogHost::Run() {
     const Instant look_again = ownerless_since_.empty() ? kNever : Now() + 1s;
     co_await changed_.Wait(settled ? look_again : settled_at);
     // Changes come in bursts, and planning looks at every node and log.
-    co_await Sleep(Duration(20 * view().members.size()));
+    co_await Sleep(Duration(20 * std::max(view().members.size(), ownerless_since_.size())));
   }
 }
 
@@ -180,14 +182,17 @@ void LogHost::Reconcile(Scope& logs, bool balance) {
   std::ranges::copy(PlanMoves(view(), balance), std::back_inserter(moves));
   std::ranges::copy(PlanBranchMoves(view(), balance), std::back_inserter(moves));
   const FitOwners fit(view());
+  const Instant now = Now();
+  const int64_t slowdown = 1 + std::ssize(moves) / kClaimsInATurn;
   auto were_ownerless = std::exchange(ownerless_since_, {});
   for (const Move& move : moves) {
     if (move.from == NodeId{}) {
       if (!can_create && view().OwnerOf(move.log).node == NodeId{}) continue;
-      const Instant since = were_ownerless.try_emplace(move.log, Now()).first->second;
+      const Instant since = were_ownerless.try_emplace(move.log, now).first->second;
       ownerless_since_[move.log] = since;
       // The heir may be cut off from etcd, and then it cannot even say so.
-      if (move.to == self() || StandIns(fit, move).IsTurnOf(self(), Now() - since)) adopt(move.log);
+      const Duration waited = (now - since) / slowdown;
+      if (move.to == self() || StandIns(fit, move).IsTurnOf(self(), waited)) adopt(move.log);
     } else if (const auto held = held_.find(move.log); move.from == self() && held != held_.end()) {
       // The plan shifts as other logs land, but the first heir may have begun to prepare.
       const Member* heir = view().Find(held->second.heir);

@@ -5,6 +5,7 @@
 
 #include "cluster/etcd/etcd_json.h"
 #include "core/runtime/backoff.h"
+#include "core/runtime/call_counts.h"
 #include "core/runtime/future.h"
 
 namespace harbor {
@@ -19,6 +20,11 @@ constexpr Duration kLongestElectionPause = 400ms;
 // Only the requests of a very large cluster have a whole MiB.
 Duration TimeForSize(const std::string& json) {
   return static_cast<int64_t>(json.size() / kMiB) * 3s;
+}
+
+const char* MethodOf(EtcdGateway::Kind kind) {
+  if (kind == EtcdGateway::Kind::kWrite) return "etcd.write";
+  return kind == EtcdGateway::Kind::kRead ? "etcd.read" : "etcd.range";
 }
 
 }  // namespace
@@ -123,6 +129,9 @@ Task<Bytes> EtcdGateway::TryOn(Attempt& attempt, const Request& request) {
     ~Lease() { line.Keep(std::move(connection)); }
   } lease{line, co_await line.Take(attempt.connect_by)};
   HttpConnection& connection = *lease.connection;
+  CallCount& count = CallCounts()[MethodOf(request.kind)];
+  ++count.calls;
+  if (!connection.reusable()) ++count.dials;
   // A large read waits long for its answer, so the member first shows that it is awake, if another
   // could be asked.
   if (request.kind == Kind::kLargeRead && members() > 1 && connection.reusable()) {
@@ -145,6 +154,9 @@ Task<Bytes> EtcdGateway::TryOn(Attempt& attempt, const Request& request) {
 }
 
 std::unique_ptr<HttpConnection> EtcdGateway::ConnectForStream(size_t member) {
+  CallCount& count = CallCounts()["etcd.watch"];
+  ++count.calls;
+  ++count.dials;
   return lines_[member]->ConnectForStream();
 }
 

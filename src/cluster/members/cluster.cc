@@ -14,11 +14,17 @@ void Cluster::Learn(const MetaStore::Record& record) {
                              : nullptr;
   const Incarnation before = member != nullptr ? member->incarnation : Incarnation{};
   if (!view_.Merge(record)) return;
+  if (record.key.starts_with(prefix) || record.key == SettingsKey()) NoteMembersChanged();
   // A recovery clears the incarnations of processes that run on.
   if (member != nullptr && member->incarnation != before && member->incarnation != Incarnation{}) {
     superseded_[member->id()] = before;
   }
   changed_.Notify();
+}
+
+void Cluster::NoteMembersChanged() {
+  ++members_version_;
+  derived_ = {};
 }
 
 bool Cluster::Superseded(const Party& party) const {
@@ -29,6 +35,7 @@ bool Cluster::Superseded(const Party& party) const {
 void Cluster::Reset(View view) {
   view_ = std::move(view);
   superseded_.clear();
+  NoteMembersChanged();
   changed_.Notify();
 }
 
@@ -46,6 +53,13 @@ Task<MetaStore::Outcome> Cluster::Commit(MetaStore::Transaction transaction) {
     Learn(record);
   }
   co_return outcome;
+}
+
+Task<MetaStore::Outcome> Cluster::CommitWithOthers(MetaStore::Transaction transaction) {
+  // By its turn this node may have joined other contents, whose revisions mean other things.
+  const std::string lineage = LineageKey(settings());
+  transaction.expect.emplace_back(lineage, view_.RevisionOf(lineage));
+  return merged_.Commit(std::move(transaction));
 }
 
 void Cluster::NoteFailure(NodeId node) {

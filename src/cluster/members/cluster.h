@@ -5,6 +5,7 @@
 #include "cluster/members/callee.h"
 #include "cluster/members/clock.h"
 #include "cluster/members/etcd_runs.h"
+#include "cluster/members/merged_commits.h"
 
 namespace harbor {
 
@@ -24,12 +25,24 @@ class Cluster {
   // Notified when the view changes, and when a call to a healthy node fails.
   Signal& changed() { return changed_; }
 
+  // Changes with any member's record, and with the settings. A node's many logs need not go through
+  // all members while it stays the same.
+  uint64_t members_version() const { return members_version_; }
+  // What placement has worked out from those. It is emptied when they change.
+  struct Derived {
+    std::vector<NodeId> ring;
+    std::map<Fullness, bool> can_place_below;
+  };
+  Derived& derived() const { return derived_; }
+
   void Learn(const MetaStore::Record& record);
   // Starts afresh, as after etcd's contents were rebuilt.
   void Reset(View view);
   // Commits a transaction, and learns the watched records that it read. Does nothing, and throws
   // kUnavailable, if etcd no longer has the contents that the view was read from.
   Task<MetaStore::Outcome> Commit(MetaStore::Transaction transaction);
+  // The same, through MergedCommits.
+  Task<MetaStore::Outcome> CommitWithOthers(MetaStore::Transaction transaction);
 
   // Notes that a call to a node just failed, so that this one goes round it for a few seconds.
   void NoteFailure(NodeId node);
@@ -66,6 +79,8 @@ class Cluster {
     co_return Reply{};
   }
 
+  void NoteMembersChanged();
+
   struct Failure {
     Incarnation incarnation;
     Instant at;
@@ -80,6 +95,9 @@ class Cluster {
   Signal changed_;
   std::map<NodeId, Failure> failures_;
   std::map<NodeId, Incarnation> superseded_;  // The last of each node.
+  uint64_t members_version_ = 1;
+  mutable Derived derived_;
+  MergedCommits merged_{std::bind_front(&Cluster::Commit, this)};
 };
 
 }  // namespace harbor

@@ -32,11 +32,6 @@ NodeId Gatherer(const Cluster& cluster) {
   return cluster.self();
 }
 
-bool PutTheSameKey(const MetaStore::Transaction& one, const MetaStore::Transaction& other) {
-  const auto key = &std::pair<std::string, Bytes>::first;
-  return std::ranges::find_first_of(one.put, other.put, {}, key, key) != one.put.end();
-}
-
 }  // namespace
 
 Instant JointCommits::NextRound(Cluster& cluster) {
@@ -101,23 +96,7 @@ Future<MetaStore::Outcome> JointCommits::Add(Batch& batch, Cluster& cluster,
 Task<> JointCommits::CommitSoon(Batch& batch, Cluster& cluster) {
   co_await Sleep(batch.gather_time);
   const std::vector<Part> parts = std::exchange(batch.parts, {});
-  MetaStore::Transaction all;
-  for (const auto& [one, outcome] : parts) {
-    std::ranges::copy(one.expect, std::back_inserter(all.expect));
-    std::ranges::copy(one.put, std::back_inserter(all.put));
-    std::ranges::copy(one.get, std::back_inserter(all.get));
-  }
-  Result<MetaStore::Outcome> joint = co_await Try(batch.commit(cluster, std::move(all)));
-  size_t next = 0;
-  for (const auto& [one, outcome] : parts) {
-    if (!joint.ok()) {
-      outcome.Set(joint.error());
-      continue;
-    }
-    const auto got = std::span(joint->got).subspan(next, one.get.size());
-    next += got.size();
-    outcome.Set(MetaStore::Outcome{joint->applied, joint->revision, {got.begin(), got.end()}});
-  }
+  MergedCommits::Answer(parts, co_await Try(batch.commit(cluster, MergedCommits::Join(parts))));
 }
 
 }  // namespace harbor

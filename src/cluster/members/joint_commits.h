@@ -33,10 +33,7 @@ class JointCommits {
   Task<JoinCommit::Reply> Serve(Cluster& cluster, JoinCommit request);
 
  private:
-  struct Part {
-    MetaStore::Transaction transaction;
-    Future<MetaStore::Outcome> outcome;
-  };
+  using Part = MergedCommits::Part;
   // Parts that are not sent yet. If there are any, one CommitSoon is about to.
   struct Batch {
     const Duration gather_time;

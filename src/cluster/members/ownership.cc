@@ -38,7 +38,7 @@ Task<Claim> Claim::Win(Cluster& cluster, LogId log) {
     win.expect.emplace_back(PointerKey(log), 0);
     win.put.emplace_back(PointerKey(log), "");
   }
-  const auto outcome = co_await cluster.Commit(std::move(win));
+  const auto outcome = co_await cluster.CommitWithOthers(std::move(win));
   claim.pointer_ = outcome.got.at(0);
   const bool has_owner = outcome.got.at(1).revision != 0;
   if (has_owner != (claim.pointer_.revision != 0)) cluster.meta().SwitchMember();
@@ -77,8 +77,8 @@ Task<> Claim::MovePointer(Bytes pointer, JointCommits* joint) {
         .expect = {{OwnerKey(log_), owner_revision_}, {PointerKey(log_), pointer_.revision}},
         .put = {{PointerKey(log_), pointer}},
         .get = {OwnerKey(log_), PointerKey(log_)}};
-    auto outcome =
-        co_await Try(joint != nullptr ? joint->Commit(*cluster_, move) : cluster_->Commit(move));
+    auto outcome = co_await Try(joint != nullptr ? joint->Commit(*cluster_, move)
+                                                 : cluster_->CommitWithOthers(move));
     if (!outcome.ok()) {
       co_await backoff.Wait();
       continue;

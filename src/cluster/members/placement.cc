@@ -36,6 +36,12 @@ std::vector<NodeId> Shuffle(const View& view, uint64_t shuffle) {
   return ring;
 }
 
+const std::vector<NodeId>& RingOf(const Cluster& cluster) {
+  std::vector<NodeId>& ring = cluster.derived().ring;
+  if (ring.empty()) ring = Shuffle(cluster.view(), 0);
+  return ring;
+}
+
 bool Contains(std::span<const NodeId> nodes, NodeId node) {
   return std::ranges::find(nodes, node) != nodes.end();
 }
@@ -176,6 +182,13 @@ bool CanPlaceBelow(const View& view, Fullness limit) {
   return CanPlaceWithout(view, [limit](const Member& member) { return member.fullness >= limit; });
 }
 
+// Every batch of every log asks.
+bool CanPlaceBelow(const Cluster& cluster, Fullness limit) {
+  const auto [known, is_new] = cluster.derived().can_place_below.try_emplace(limit);
+  if (is_new) known->second = CanPlaceBelow(cluster.view(), limit);
+  return known->second;
+}
+
 }  // namespace
 
 uint64_t RingPlace(NodeId node, uint64_t shuffle) { return Mix(shuffle << 32 | Raw(node)); }
@@ -192,7 +205,7 @@ bool MachineHasRoom(const View& view, std::span<const NodeId> others, NodeId nod
 
 std::vector<NodeId> PlaceInGroup(const Cluster& cluster, uint64_t seed) {
   const size_t width = cluster.settings().code.width();
-  const std::vector<NodeId> ring = Shuffle(cluster.view(), 0);
+  const std::vector<NodeId>& ring = RingOf(cluster);
   const uint64_t group = Mix(seed) % (kPatterns * std::max<size_t>(ring.size(), 1));
   std::vector<NodeId> candidates;
   for (const size_t place : PatternOf(group % kPatterns, ring.size(), width)) {
@@ -207,14 +220,14 @@ std::vector<NodeId> PlaceInGroup(const Cluster& cluster, uint64_t seed) {
 }
 
 std::vector<NodeId> PlaceNearSelf(const Cluster& cluster, std::span<const NodeId> avoid) {
-  const std::vector<NodeId> ring = Shuffle(cluster.view(), 0);
+  const std::vector<NodeId>& ring = RingOf(cluster);
   const size_t start = std::ranges::find(ring, cluster.self()) - ring.begin();
   return Choose(cluster, ring, start, {}, cluster.settings().code.width(), avoid);
 }
 
 std::vector<NodeId> AddExtras(const Cluster& cluster, std::vector<NodeId> nodes, size_t extras,
                               std::span<const NodeId> avoid) {
-  const std::vector<NodeId> ring = Shuffle(cluster.view(), 0);
+  const std::vector<NodeId>& ring = RingOf(cluster);
   const size_t start = std::ranges::find(ring, cluster.self()) - ring.begin();
   const size_t count = nodes.size() + extras;
   return Choose(cluster, ring, start, std::move(nodes), count, avoid, /*optional=*/true);
@@ -240,13 +253,13 @@ bool AvoidsSlowNodes(const Cluster& cluster) {
   return false;
 }
 
-bool HasRoom(const Cluster& cluster) { return CanPlaceBelow(cluster.view(), Fullness::kFull); }
+bool HasRoom(const Cluster& cluster) { return CanPlaceBelow(cluster, Fullness::kFull); }
 
-bool HasReserveToSpare(const Cluster& cluster) {
-  return CanPlaceBelow(cluster.view(), Fullness::kShort);
+bool HasReserveToSpare(const Cluster& cluster) { return CanPlaceBelow(cluster, Fullness::kShort); }
+
+bool HasRoomForDeletes(const Cluster& cluster) {
+  return CanPlaceBelow(cluster, Fullness::kExhausted);
 }
-
-bool HasRoomForDeletes(const Cluster& cluster) { return HasRoomForDeletes(cluster.view()); }
 
 bool HasRoomForDeletes(const View& view) { return CanPlaceBelow(view, Fullness::kExhausted); }
 

@@ -24,12 +24,10 @@ class Loads {
   // Of the lightest, the one that follows the last owner on the ring holds the log's open extent,
   // and has connections to its other holders. The choice also stays put while other nodes die.
   NodeId GiveToLightest(NodeId last_owner) {
-    auto [least, node] = *by_id_.begin();
-    if (last_owner != NodeId{}) {
-      auto next = by_ring_.lower_bound({least, RingPlace(last_owner), NodeId{}});
-      if (next == by_ring_.end() || std::get<0>(*next) != least) next = by_ring_.begin();
-      node = std::get<NodeId>(*next);
-    }
+    const size_t least = by_id_.begin()->first;
+    auto next = by_ring_.lower_bound({least, RingPlace(last_owner), NodeId{}});
+    if (next == by_ring_.end() || std::get<0>(*next) != least) next = by_ring_.begin();
+    const NodeId node = std::get<NodeId>(*next);
     Change(node, least, least + 1);
     return node;
   }
@@ -69,7 +67,11 @@ std::vector<Move> PlanMovesFrom(LogId first, const View& view, bool balance) {
     const LogId log{Raw(first) + number};
     const NodeId node = view.OwnerOf(log).node;
     const Member* owner = view.Find(node);
-    if (owner == nullptr || !owner->Alive()) {
+    if (node == NodeId{}) {
+      // Not by the loads, or each claim would shift all the others, and nodes would race for them.
+      moves.push_back({.log = log, .to = nodes[number % nodes.size()]});
+      owned[number % nodes.size()].push_back(log);
+    } else if (owner == nullptr || !owner->Alive()) {
       moves.push_back({.log = log});
     } else if (!fit.MayKeep(*owner)) {
       moves.push_back({.log = log, .from = node});
@@ -85,7 +87,7 @@ std::vector<Move> PlanMovesFrom(LogId first, const View& view, bool balance) {
     loads.Add(nodes[place], owned[place].size());
   }
   for (Move& move : moves) {
-    move.to = loads.GiveToLightest(view.OwnerOf(move.log).node);
+    if (move.to == NodeId{}) move.to = loads.GiveToLightest(view.OwnerOf(move.log).node);
   }
   if (!moves.empty()) return moves;
 

@@ -76,6 +76,15 @@ TEST_F(Planning, SpreadsNewLogsEvenly) {
   EXPECT_EQ(LogsOf("b"), 4);
 }
 
+TEST_F(Planning, NewLogsKeepTheirHeirsWhicheverIsClaimedFirst) {
+  std::vector<Move> plan = PlanMoves(view_, false);
+  while (!plan.empty()) {
+    view_.Merge({OwnerKey(plan.back().log), PackMeta(Owner{plan.back().to}), ++revision_});
+    plan.pop_back();
+    EXPECT_TRUE(std::ranges::equal(PlanMoves(view_, false), plan, {}, &Move::to, &Move::to));
+  }
+}
+
 TEST_F(Planning, MovesOnlyADeadNodesLogsAndDoesNotWaitForIt) {
   CarryOut(false);
   member("c").up = false;

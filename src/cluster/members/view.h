@@ -3,6 +3,7 @@
 // What etcd holds about a cluster.
 
 #include <map>
+#include <unordered_map>
 
 #include "cluster/members/member.h"
 #include "cluster/members/meta_keys.h"
@@ -50,7 +51,7 @@ class View {
   const std::map<std::string, MetaStore::Record>& records() const { return records_; }
 
  private:
-  std::map<LogId, Owner> owners_;
+  std::unordered_map<LogId, Owner> owners_;
   std::map<std::string, MetaStore::Record> records_;
   MetaStore::Record newest_;
 };

@@ -7,6 +7,10 @@
 namespace harbor {
 namespace {
 
+constexpr Duration kLeastRepeat = 10ms;
+// An owner that is still opening the log ignores reminders, and at a restart thousands are.
+constexpr Duration kLongestRepeat = 2s;
+
 size_t MemoryOf(const Piece& piece) { return piece.chunk.bytes.size() + 2 * sizeof(Piece); }
 // Tiny pieces count for their overhead, so that their number is bounded too.
 size_t RawMemoryOf(const Piece& piece) { return piece.raw_bytes + 2 * sizeof(Piece); }
@@ -98,6 +102,7 @@ std::vector<LogId> LandingHold::TakeDue(Instant now) {
     if (now < log.remind_at || (log.pieces.empty() && !log.wants_owner)) continue;
     log.wants_owner = false;
     log.remind_at = now + log.remind_interval;
+    log.remind_interval = std::clamp(2 * log.remind_interval, kLeastRepeat, kLongestRepeat);
     due.push_back(id);
   }
   return due;

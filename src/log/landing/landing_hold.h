@@ -28,7 +28,8 @@ class LandingHold {
 
   // Has the log's owner reminded, though nothing is held for it.
   void WantOwner(LogId log) { logs_[log].wants_owner = true; }
-  // The logs whose owners should be reminded now. Each is due again after its interval.
+  // The logs whose owners should be reminded now. Each is due again after its interval, which
+  // doubles until its owner asks.
   std::vector<LogId> TakeDue(Instant now);
   bool idle() const;
 

@@ -74,6 +74,24 @@ Task<Tally> CensusTree::Ask(Questions questions) {
   }
 }
 
+Task<> CensusTree::LookUp(PooledMemories memories, EtcdMemory own) {
+  std::vector<Future<>>& askers = next_looks_[Pack(memories) + Pack(own)];
+  const Future<> done = askers.emplace_back();
+  if (askers.size() == 1) scope_.Spawn(LookUpNextTurn(std::move(memories), std::move(own)));
+  co_await done.Get();
+}
+
+Task<> CensusTree::LookUpNextTurn(PooledMemories memories, EtcdMemory own) {
+  co_await NextTurn();
+  const std::vector<Future<>> askers =
+      std::move(next_looks_.extract(Pack(memories) + Pack(own)).mapped());
+  auto mark = co_await Try(MarkIfForgotten(cluster_.meta(), cluster_.view(), memories, own));
+  if (mark.ok() && *mark) cluster_.Learn(**mark);
+  for (const Future<>& asker : askers) {
+    asker.Set(mark.ok() ? Result<>(Done{}) : mark.error());
+  }
+}
+
 Task<Tally> CensusTree::Join(Questions questions) {
   if (cluster_.view().members.empty()) Fail(Fault::kUnavailable, "this node has not joined yet");
   const Future<Tally> tally = waiting_.emplace_back(std::move(questions)).tally;

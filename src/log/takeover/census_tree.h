@@ -28,6 +28,9 @@ class CensusTree {
   // Hears every node that this one can reach, unless more than `fanout` are silent to the tree.
   Task<Tally> Ask(Questions questions);
   EtcdMemory Recall() const { return recall_(); }
+  // MarkIfForgotten, with any mark put in the view. The logs that ask the same in one turn of the
+  // loop share a look, which begins after that turn.
+  Task<> LookUp(PooledMemories memories, EtcdMemory own);
 
  private:
   struct Asker {
@@ -40,6 +43,7 @@ class CensusTree {
   };
 
   Task<Tally> Join(Questions questions);
+  Task<> LookUpNextTurn(PooledMemories memories, EtcdMemory own);
   Task<> StartBatches();
   Task<> ServeBatch(std::vector<Asker> askers);
   Task<Tally> AskAbove(Questions questions);
@@ -71,6 +75,7 @@ class CensusTree {
   size_t batches_ = 0;          // Under way.
   Signal changed_;
   std::map<Incarnation, Instant> passed_over_until_;
+  std::map<Bytes, std::vector<Future<>>> next_looks_;  // By their packed memories.
   Scope scope_;
 };
 

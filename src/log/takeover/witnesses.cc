@@ -25,6 +25,8 @@ using Cause = Standing::Stale::Cause;
 constexpr size_t kAncestorsKept = 64;
 constexpr Duration kHolderPatience = 200ms;
 constexpr Duration kLookAgainInterval = 2s;
+// At a large site's restart all searches are slow, and more looks would only make them slower.
+constexpr Duration kWatchPerLog = 5ms;
 constexpr Duration kEtcdRetryPause = 100ms;
 constexpr Duration kLongestEtcdRetryPause = 2s;
 
@@ -180,12 +182,9 @@ Task<> RequireSettingsAsLate(LogContext& context, const Settings& bound) {
 }
 
 Task<> LookUpMemories(LogContext& context, const PooledMemories& memories) {
-  Cluster& cluster = context.cluster;
   const EtcdMemory own = context.node->census->Recall();
   for (Backoff backoff(kEtcdRetryPause, kLongestEtcdRetryPause);; co_await backoff.Wait()) {
-    auto mark = co_await Try(MarkIfForgotten(cluster.meta(), cluster.view(), memories, own));
-    if (mark.ok() && *mark) cluster.Learn(**mark);
-    if (mark.ok()) co_return;
+    if ((co_await Try(context.node->census->LookUp(memories, own))).ok()) co_return;
   }
 }
 
@@ -240,7 +239,7 @@ Task<> AwaitRecoveredStreams(LogContext& context, const Lineage& ancestors) {
 // for streams whose pointers are as old. It fills in `ancestors` meanwhile.
 Task<> WatchForWitness(LogContext& context, const Lineage& ancestors, CopyId directory) {
   while (true) {
-    co_await Sleep(kLookAgainInterval);
+    co_await Sleep(std::max(kLookAgainInterval, kWatchPerLog * context.cluster.settings().logs));
     auto looked = co_await Try(RequireNoWitness(context, LineageThrough(ancestors, directory)));
     if (context.closed()) *looked;
   }

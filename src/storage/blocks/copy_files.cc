@@ -5,8 +5,11 @@
 namespace harbor {
 namespace {
 
+const std::string kTablesFolder = "tables";
+
 std::string PathOf(Folder folder) {
-  return fmt::format("{}/{}{}", kBlocksFolder, Raw(folder.log), folder.tables ? "/tables" : "");
+  return fmt::format("{}/{}{}", kBlocksFolder, Raw(folder.log),
+                     folder.tables ? "/" + kTablesFolder : "");
 }
 
 std::string NameOf(const CopyId& copy) {
@@ -114,14 +117,14 @@ std::shared_ptr<File> CopyFiles::OpenToWrite(const CopyId& copy, uint64_t offset
     if (file && Reaches(*file, offset)) return file;
     Fail(Fault::kRefused, "{} was removed or cut short", PathOf(copy));
   }
-  if (HasFolders(copy.log)) {
+  if (HasFolder(Folder::Of(copy))) {
     try {
       return disk_->Open(PathOf(copy), true);
     } catch (const Error&) {
       // The folder may have been wiped since.
     }
   }
-  MakeFolders(copy.log);
+  MakeFolder(Folder::Of(copy));
   return disk_->Open(PathOf(copy), true);
 }
 
@@ -142,7 +145,8 @@ void CopyFiles::SyncNames(Folder folder) try {
 void CopyFiles::RemoveFolders(LogId log) {
   {
     const std::lock_guard lock(mutex_);
-    folders_.erase(log);
+    folders_.erase({log, true});
+    folders_.erase({log, false});
     removed_folders_.insert(log);
   }
   disk_->Remove(PathOf(Folder{log, true}));
@@ -181,14 +185,7 @@ CopyFiles::Lengths CopyFiles::List(Folder folder) {
       if (Folder::Of(copy) == folder) lengths[copy] = patches->back().end();
     }
   }
-  std::vector<Disk::Listed> entries;
-  try {
-    entries = disk_->List(PathOf(folder));
-  } catch (const Error&) {
-    MakeFolders(folder.log);  // It may have been wiped.
-    entries = disk_->List(PathOf(folder));
-  }
-  for (const Disk::Listed& entry : entries) {
+  for (const Disk::Listed& entry : EntriesOf(folder)) {
     const auto copy = ParseName(folder.log, entry.name);
     if (!copy || Folder::Of(*copy) != folder) continue;
     const auto tail = tails.find(*copy);
@@ -198,18 +195,30 @@ CopyFiles::Lengths CopyFiles::List(Folder folder) {
   return lengths;
 }
 
-// A log's two folders are made together, so that listing needs no room on the disk.
-void CopyFiles::MakeFolders(LogId log) {
-  disk_->MakeFolder(kBlocksFolder);
-  disk_->MakeFolder(PathOf(Folder{log, false}));
-  disk_->MakeFolder(PathOf(Folder{log, true}));
-  const std::lock_guard lock(mutex_);
-  folders_.insert(log);
+std::vector<Disk::Listed> CopyFiles::EntriesOf(Folder folder) try {
+  return disk_->List(PathOf(folder));
+} catch (const Error&) {
+  if (!folder.tables) {
+    MakeFolder(folder);  // It may have been wiped.
+  } else if (std::ranges::count(EntriesOf({folder.log}), kTablesFolder, &Disk::Listed::name) == 0) {
+    return {};
+  }
+  return disk_->List(PathOf(folder));
 }
 
-bool CopyFiles::HasFolders(LogId log) {
+// All commits wait while the journal makes one. So the tables' is made only with the first table.
+void CopyFiles::MakeFolder(Folder folder) {
+  if (!has_blocks_folder_) disk_->MakeFolder(kBlocksFolder);
+  has_blocks_folder_ = true;
+  if (folder.tables && !HasFolder({folder.log})) MakeFolder({folder.log});
+  disk_->MakeFolder(PathOf(folder));
   const std::lock_guard lock(mutex_);
-  return folders_.contains(log);
+  folders_.insert(folder);
+}
+
+bool CopyFiles::HasFolder(Folder folder) {
+  const std::lock_guard lock(mutex_);
+  return folders_.contains(folder);
 }
 
 }  // namespace harbor

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <set>
@@ -72,15 +73,17 @@ class CopyFiles {
  private:
   std::shared_ptr<File> FindFile(const CopyId& copy);
   Patches PatchesOf(const CopyId& copy);
-  void MakeFolders(LogId log);
-  bool HasFolders(LogId log);
+  std::vector<Disk::Listed> EntriesOf(Folder folder);
+  void MakeFolder(Folder folder);
+  bool HasFolder(Folder folder);
 
   std::shared_ptr<Disk> disk_;
   CopyTails tails_;
   WrittenFiles written_;
+  std::atomic<bool> has_blocks_folder_ = false;
   std::mutex mutex_;
   std::map<CopyId, Patches> patches_;
-  std::set<LogId> folders_;  // Made since the start. Making one costs a sync.
+  std::set<Folder> folders_;  // Made since the start. Making one costs a sync.
   std::set<LogId> removed_folders_;
 };
 

@@ -52,8 +52,9 @@ Appends ReadAppends(Disk& disk, std::initializer_list<size_t> sides) {
 void Replay(CopyFiles& files, const Appends& by_copy, bool create) {
   std::set<Folder> folders;
   for (const auto& [copy, appends] : by_copy) {
-    const auto file =
-        create && appends[0].offset == 0 ? files.OpenToWrite(copy, 0) : files.Find(copy);
+    const bool is_new = appends[0].offset == 0;
+    auto file = files.Find(copy);
+    if (!file && create && is_new) file = files.OpenToWrite(copy, 0);
     if (!file) continue;
     for (const JournalRecord& append : appends) {
       // A hole would make a short copy look whole.
@@ -61,7 +62,8 @@ void Replay(CopyFiles& files, const Appends& by_copy, bool create) {
       file->Write(append.offset, append.bytes);
     }
     files.Sync(copy);
-    folders.insert(Folder::Of(copy));
+    // The others' names were synced with their first bytes.
+    if (is_new) folders.insert(Folder::Of(copy));
   }
   for (const Folder folder : folders) {
     files.SyncNames(folder);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 
 #include "cluster/members/placement.h"
 #include "core/base/checksum.h"
@@ -46,7 +47,7 @@ StripeHealth Ledger::health() const {
   std::vector<uint64_t>& by_lost = health.stripes_by_lost;
   const uint64_t degraded = std::accumulate(by_lost.begin() + 1, by_lost.end(), uint64_t{0});
   by_lost[0] = stripes_ - std::min(stripes_, degraded);
-  health.surveyed = reviewed_ && unsurveyed_.empty() && members_ == ReadMembers();
+  health.surveyed = reviewed_ && unsurveyed_.empty() && MembersAreCurrent();
   return health;
 }
 
@@ -55,14 +56,16 @@ Task<> Ledger::Watch() {
   Instant next_review{};
   while (true) {
     const Instant next_look = Now() + std::ssize(members_) * kPausePerMember;
-    if (Members members = ReadMembers(); members != members_) {
-      members_ = std::move(members);
+    const bool have_changed = !MembersAreCurrent();
+    if (have_changed) {
+      members_ = ReadMembers();
       ++members_version_;
       reviewed_ = false;
       std::erase_if(unsurveyed_, [this](NodeId node) {
         return members_[node].condition > Condition::kDraining;
       });
     }
+    if (have_changed || read_at_version_ != cluster_.members_version()) NoteMembersAreCurrent();
     FollowOpenExtents();
     if (!reviewed_ || Now() >= next_review) {
       co_await Review();
@@ -77,29 +80,52 @@ Task<> Ledger::Watch() {
   }
 }
 
+Ledger::Condition Ledger::AbsentFor(Duration time) const {
+  if (time >= delay_) return Condition::kGone;
+  return time >= delay_ / kNoMarginDivisor ? Condition::kDown : Condition::kJustDown;
+}
+
+Ledger::Standing Ledger::StandingOf(NodeId node) const {
+  const Member* member = cluster_.view().Find(node);
+  if (member == nullptr) return {AbsentFor(Now() - started_at_)};
+  const bool leaving = member->duty == Duty::kDraining;
+  Condition condition = leaving ? Condition::kDraining : Condition::kUp;
+  if (!member->up) {
+    condition = AbsentFor(AgeOfStamp(member->since_ms, cluster_.clock().Civil(), started_at_));
+  }
+  if (const auto failing = failing_since_.find(node); failing != failing_since_.end()) {
+    condition = std::max(condition, AbsentFor(leaving ? delay_ : Now() - failing->second));
+  }
+  if (member->duty == Duty::kEvicted) condition = Condition::kGone;
+  const std::hash<std::string> hash;
+  return {condition, member->incarnation, hash(member->domain),
+          member->machine.empty() ? 0 : hash(member->machine)};
+}
+
 Ledger::Members Ledger::ReadMembers() const {
-  const auto absent_for = [this](Duration time) {
-    if (time >= delay_) return Condition::kGone;
-    return time >= delay_ / kNoMarginDivisor ? Condition::kDown : Condition::kJustDown;
-  };
-  Members members;
-  members[kStranger].condition = absent_for(Now() - started_at_);
-  for (const auto& [id, member] : cluster_.view().members) {
-    Condition condition = member.duty == Duty::kDraining ? Condition::kDraining : Condition::kUp;
-    if (!member.up) {
-      condition = absent_for(AgeOfStamp(member.since_ms, cluster_.clock().Civil(), started_at_));
-    }
-    if (const auto failing = failing_since_.find(id); failing != failing_since_.end()) {
-      const bool leaving = member.duty == Duty::kDraining;
-      condition = std::max(condition, absent_for(leaving ? delay_ : Now() - failing->second));
-    }
-    if (member.duty == Duty::kEvicted) condition = Condition::kGone;
-    const size_t domain = std::hash<std::string>()(member.domain);
-    const size_t machine = member.machine.empty() ? 0 : std::hash<std::string>()(member.machine);
-    members.emplace_hint(members.end(), id,
-                         Standing{condition, member.incarnation, domain, machine});
+  Members members{{kStranger, StandingOf(kStranger)}};
+  for (const NodeId node : std::views::keys(cluster_.view().members)) {
+    members.emplace_hint(members.end(), node, StandingOf(node));
   }
   return members;
+}
+
+bool Ledger::MembersAreCurrent() const {
+  if (read_at_version_ != cluster_.members_version()) return members_ == ReadMembers();
+  const auto is_current = [this](NodeId node) {
+    const auto known = members_.find(node);
+    return known == members_.end() || known->second == StandingOf(node);
+  };
+  return std::ranges::all_of(absent_, is_current) &&
+         std::ranges::all_of(std::views::keys(failing_since_), is_current);
+}
+
+void Ledger::NoteMembersAreCurrent() {
+  read_at_version_ = cluster_.members_version();
+  absent_.clear();
+  for (const auto& [node, standing] : members_) {
+    if (standing.condition > Condition::kDraining) absent_.push_back(node);
+  }
 }
 
 // An extent that was open a moment ago is assessed at once, so its losses never drop out of sight.

@@ -131,7 +131,11 @@ class Ledger {
   };
 
   Task<> Watch();
+  Condition AbsentFor(Duration time) const;
+  Standing StandingOf(NodeId node) const;
   Members ReadMembers() const;
+  bool MembersAreCurrent() const;
+  void NoteMembersAreCurrent();
   void FollowOpenExtents();
   void Assess(const CopyId& id, const Extent* extent);
   Wound Examine(const Extent& extent);
@@ -147,6 +151,10 @@ class Ledger {
   const Instant started_at_ = Now();
   Members members_;
   uint64_t members_version_ = 0;
+  // While the cluster's members have this version, only time changes a standing: that of one of
+  // `absent_`, or of a failing disk.
+  uint64_t read_at_version_ = 0;
+  std::vector<NodeId> absent_;
   bool reviewed_ = false;  // Since `members_` last changed.
   std::map<CopyId, Extent> open_;
   std::map<CopyId, std::vector<Damage>> damage_;

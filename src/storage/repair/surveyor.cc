@@ -70,7 +70,8 @@ Instant Surveyor::EndOfRestAfterJoining() const {
   const View& view = cluster_.view();
   const Member* self = view.Find(cluster_.self());
   if (self == nullptr || view.members.size() <= kFewNodes) return Now();
-  const Duration rest = kRestPerNode * static_cast<int64_t>(view.members.size() - kFewNodes);
+  const Duration rest =
+      kRestPerNode * static_cast<int64_t>((view.members.size() - kFewNodes) * RoundsPerStep());
   return Now() + rest - std::clamp<Duration>(1ms * (WallNow() - self->since_ms), 0s, rest);
 }
 

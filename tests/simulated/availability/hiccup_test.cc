@@ -108,6 +108,8 @@ TEST_P(Hiccup, LosesNothingIfTheOwnerDiesBeforeTheLateBlocksArrive) {
 TEST_P(Hiccup, LeavesASealedExtentThatIsRebuiltWithItsExtraBlocks) {
   Delay(scenario_, Some(), 1h);
   const Position last = scenario_.Write(3);
+  // Until the log's own stripes have what has landed.
+  scenario_.RunFor(20ms);
   holders_[0]->machine.Crash();
   // Their copies stay short, whichever node inherits the log.
   scenario_.intercept = [this](const Message& message) {
