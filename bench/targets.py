@@ -12,7 +12,7 @@
   overload   the same nodes, offered twice what they can take
   cpu        32 + 16 nodes at 160,000 a second
   mixed      the same, with a tenth of the requests payments
-  logs       mixed, with 320 logs
+  logs       mixed, with 320 logs: a connection for each log, and then for each node
   busy       4 + 16 nodes and 40 logs, at 50,000 a second on each node
   promoted   4 logs at 50,000 a second on 18 nodes, and then on their standby, once promoted
   branch     healthy, with and without a branch at a tenth of the load; the time to make one
@@ -385,6 +385,8 @@ class Rows:
     def logs(self) -> Figures:
         with self.pair(32, 16, 160_000, logs_a_node=10) as pair:
             yield from lag_figures(pair.load(self.options.seconds, *MIXED))
+            run = pair.load(self.options.seconds, *MIXED, "--by-node")
+            yield from ((f"by node: {what}", figure) for what, figure in lag_figures(run))
 
     def busy(self) -> Figures:
         with self.pair(4, 16, 200_000, logs_a_node=10) as pair:

@@ -11,7 +11,7 @@ namespace {
 // Time to connect before the first request is due.
 constexpr Duration kLeadTime = 200ms;
 constexpr double kRatePerThread = 100'000;
-constexpr size_t kLogsPerThread = 32;
+constexpr size_t kGroupsPerThread = 32;
 constexpr size_t kUnpacedPipeline = 1000;
 constexpr size_t kPacedPipeline = 20'000;
 
@@ -31,7 +31,7 @@ class Worker {
 
   void Add(const LogLoad& log, double rate) {
     const bool probed = options_.probe.kind != LagProbe::kNone;
-    const Lane::Options lane_options = {
+    Lane::Options lane_options = {
         .rate = rate / log.lanes.size(),
         .burst = options_.burst,
         .pipeline = options_.pipeline,
@@ -45,6 +45,7 @@ class Worker {
       };
       const LaneRecord fresh{
           .id = lane.id, .first_slot = lane.first_slot, .end_slot = lane.end_slot};
+      if (options_.by_node) lane_options.channel = lane.id % options_.plan.connections;
       coverages.push_back(
           &lanes_.emplace_back(place_, fresh, lane_options, make_script).coverage());
     }
@@ -86,6 +87,7 @@ class Worker {
     for (const auto& prober : probers_) {
       prober->Tick();
     }
+    place_.lines.Flush();
     ReportProgress(now);
 
     const bool over = now >= length_ + options_.drain || (now >= length_ && settled);
@@ -137,40 +139,58 @@ std::vector<LogLoad> PlanLogs(const Router& router, BenchOptions& options) {
   return logs;
 }
 
-void ChooseDefaults(const Router& router, size_t logs, BenchOptions& options) {
+// This client's logs, in the groups that share connections.
+std::vector<std::vector<size_t>> GroupLogs(const Router& router, const std::vector<LogLoad>& logs,
+                                           const BenchOptions& options) {
+  std::vector<std::vector<size_t>> groups;
+  std::map<std::string, size_t> group_of;
+  for (size_t i = 0; i < logs.size(); ++i) {
+    if (!options.share.Has(i)) continue;
+    const std::string owner = router.Owner(logs[i].lanes[0].first_slot);
+    if (!options.by_node || !group_of.contains(owner)) {
+      group_of[owner] = groups.size();
+      groups.emplace_back();
+    }
+    groups[group_of[owner]].push_back(i);
+  }
+  return groups;
+}
+
+void ChooseDefaults(const Router& router, size_t groups, BenchOptions& options) {
   if (options.reads) options.probe.kind = LagProbe::kNone;
   if (options.probe.kind == LagProbe::kAuto) {
     options.probe.kind = router.is_harbor() ? LagProbe::kWatermark : LagProbe::kNone;
   }
+  if (options.by_node) options.probe.channel = options.plan.connections;
   if (options.pipeline == 0) {
     options.pipeline = options.rate > 0
                            ? kPacedPipeline
                            : std::max<size_t>(kUnpacedPipeline / options.plan.connections, 1);
   }
-  const size_t own_logs = (logs - options.share.index - 1) / options.share.count + 1;
   if (options.threads == 0) {
     const size_t for_rate = options.rate / options.share.count / kRatePerThread;
-    const size_t wanted = options.rate > 0 ? 1 + for_rate + own_logs / kLogsPerThread : own_logs;
+    const size_t wanted = options.rate > 0 ? 1 + for_rate + groups / kGroupsPerThread : groups;
     options.threads = std::clamp<size_t>(std::thread::hardware_concurrency() / 2, 1, wanted);
   }
-  options.threads = std::min<size_t>(options.threads, own_logs);
+  options.threads = std::min<size_t>(options.threads, groups);
 }
 
 }  // namespace
 
 Record RunBench(Router& router, BenchOptions options, Control& control) {
   const std::vector<LogLoad> logs = PlanLogs(router, options);
-  ChooseDefaults(router, logs.size(), options);
+  const std::vector<std::vector<size_t>> groups = GroupLogs(router, logs, options);
+  ChooseDefaults(router, groups.size(), options);
 
   std::deque<Worker> workers;
   while (workers.size() < options.threads) {
     workers.emplace_back(router, options, control);
   }
   const double total_weight = logs.size() - 1 + options.skew;
-  size_t taken = 0;
-  for (size_t i = 0; i < logs.size(); ++i) {
-    if (!options.share.Has(i)) continue;
-    workers[taken++ % workers.size()].Add(logs[i], options.rate * logs[i].weight / total_weight);
+  for (size_t group = 0; group < groups.size(); ++group) {
+    for (const size_t i : groups[group]) {
+      workers[group % workers.size()].Add(logs[i], options.rate * logs[i].weight / total_weight);
+    }
   }
 
   const Duration start_at = options.start_at.value_or(SinceUnixEpoch() + kLeadTime);

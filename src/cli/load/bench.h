@@ -26,6 +26,8 @@ struct BenchOptions {
   Duration timeout = 10s;
   size_t pipeline = 0;   // For each connection. 0 picks one.
   uint32_t threads = 0;  // 0 picks by the rate.
+  // Whether the logs of one node share its connections, as in a cluster client.
+  bool by_node = false;
   Share share;
   std::optional<Duration> start_at;  // Since the Unix epoch.
   ProbeOptions probe;

@@ -18,33 +18,40 @@ constexpr size_t kMaxUnsentBytes = 512 * kKiB;
 
 void OwnerLink::Tend(bool waiting) {
   const Instant now = Now();
-  if (!connection_) {
+  if (!line_) {
     if (now >= connect_at_) Connect();
     return;
   }
-  if (connection_->ready() && !waiting) heard_ = now;
+  if (connection() != nullptr && !waiting) heard_ = now;
   const Duration silence = now - heard_;
   if (silence < kSuspectAfter) return;
 
   place_.router.Doubt();
-  const Duration limit = connection_->ready() ? place_.timeout : kConnectTimeout;
-  const std::string& server = connection_->address();
+  const Duration limit = connection() != nullptr ? place_.timeout : kConnectTimeout;
+  const std::string& server = line_->connection().address();
   // A former owner that is up will answer. To hang up would leave all that is in flight unknown.
-  const bool will_answer = connection_->ready() && place_.router.IsUp(server);
+  const bool will_answer = connection() != nullptr && place_.router.IsUp(server);
   if (silence > limit || (place_.router.Owner(slot_) != server && !will_answer)) {
-    Lose(Error(Fault::kTimeout, fmt::format("{}: silent", server)));
+    line_->Abort(Error(Fault::kTimeout, fmt::format("{}: silent", server)));
   }
 }
 
 void OwnerLink::Connect() {
   heard_ = Now();
-  Connection::Handlers handlers;
-  handlers.on_replies = [this](std::vector<Reply>& replies) {
+  sender_ = std::make_shared<Line::Sender>();
+  sender_->on_replies = [this](std::span<Reply> replies) {
     heard_ = Now();
     handlers_.on_replies(replies);
   };
-  handlers.on_failure = [this](const Error& error) { Lose(error); };
-  connection_.emplace(place_.io, place_.router.credentials(), place_.router.Owner(slot_), handlers);
+  sender_->on_failure = [this](const Error& error) { Lose(error); };
+  const Router& router = place_.router;
+  line_ = place_.lines.To(place_.io, router.credentials(), router.Owner(slot_), channel_);
+  line_->Join(sender_);
+}
+
+void OwnerLink::Send(size_t commands) {
+  if (commands > 0) line_->Expect(sender_, commands);
+  if (!channel_) line_->connection().Flush();
 }
 
 void OwnerLink::Lose(const Error& error) {
@@ -55,7 +62,8 @@ void OwnerLink::Lose(const Error& error) {
 
 void OwnerLink::Redirect(const Reply& error) {
   if (!place_.router.Follow(slot_, error)) place_.router.Doubt();
-  connection_.reset();
+  line_.reset();
+  sender_.reset();
   connect_at_ = Now() + kReconnectPause;
   handlers_.on_lost();
 }
@@ -69,8 +77,8 @@ Lane::Lane(Workplace& place, LaneRecord record, const Options& options,
       script_(make_script(record_)),
       requests_(std::min(options.requests, script_->requests())),
       coverage_(place.measured),
-      link_(place, record_.first_slot,
-            {.on_replies = [this](std::vector<Reply>& replies) { OnReplies(replies); },
+      link_(place, record_.first_slot, options.channel,
+            {.on_replies = [this](std::span<Reply> replies) { OnReplies(replies); },
              .on_lost = [this] { AbandonInFlight(); }}) {}
 
 void Lane::OfferThrough(Duration time) {
@@ -96,25 +104,28 @@ void Lane::Send() {
   const bool paced = options_.rate > 0;
   const Duration now = place_.Elapsed();
   Bytes& out = connection->output();
+  const size_t most_bytes =
+      std::min(kMaxUnsentBytes, out.size() + kMaxUnsentBytes / link_.sharers());
+  size_t commands = 0;
   while (in_flight_.size() < options_.pipeline && in_flight_bytes_ < kMaxInFlightBytes &&
-         out.size() < kMaxUnsentBytes) {
+         out.size() < most_bytes) {
     if (next_ == record_.offered) {
       if (paced || !started_ || !offering_ || offered_all()) break;
       ++record_.offered;
     }
     const size_t before = out.size();
     script_->Append(next_, out);
+    commands += script_->Commands(next_);
     in_flight_.push_back({paced ? IntendedTime(next_) : now, out.size() - before});
     in_flight_bytes_ += in_flight_.back().bytes;
     ++next_;
   }
-  connection->Flush();
+  link_.Send(commands);
 }
 
-void Lane::OnReplies(std::vector<Reply>& replies) {
+void Lane::OnReplies(std::span<Reply> replies) {
   const Duration now = place_.Elapsed();
   for (const Reply& reply : replies) {
-    if (in_flight_.empty()) Fail(Fault::kCorrupt, "a reply to no command: {}", reply.Describe());
     if (reply.IsError()) NoteError(reply);
     if (++replies_to_oldest_ == script_->Commands(next_ - in_flight_.size())) Settle(reply, now);
   }

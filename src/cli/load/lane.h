@@ -2,6 +2,7 @@
 
 #include "cli/load/clock.h"
 #include "cli/load/coverage.h"
+#include "cli/load/lines.h"
 #include "cli/load/router.h"
 #include "cli/load/script.h"
 
@@ -14,6 +15,7 @@ struct Workplace {
   Duration timeout;  // The silence after which a connection is given up.
   Instant start;
   Measurements measured;
+  Lines lines;
   std::optional<Error> fatal;  // Ends the run.
 
   Duration Elapsed() const { return Now() - start; }
@@ -24,17 +26,23 @@ struct Workplace {
 class OwnerLink {
  public:
   struct Handlers {
-    std::function<void(std::vector<Reply>&)> on_replies;
+    std::function<void(std::span<Reply>)> on_replies;
     std::function<void()> on_lost;  // No reply that is still due will come.
   };
 
-  OwnerLink(Workplace& place, uint32_t slot, Handlers handlers)
-      : place_(place), slot_(slot), handlers_(std::move(handlers)) {}
+  OwnerLink(Workplace& place, uint32_t slot, Lines::Channel channel, Handlers handlers)
+      : place_(place), slot_(slot), channel_(channel), handlers_(std::move(handlers)) {}
 
   // Call this every few milliseconds. `waiting` says that replies are due.
   void Tend(bool waiting);
   // Null unless it is ready for commands.
-  Connection* connection() { return connection_ && connection_->ready() ? &*connection_ : nullptr; }
+  Connection* connection() {
+    return line_ && line_->connection().ready() ? &line_->connection() : nullptr;
+  }
+  // How many links use that connection.
+  size_t sharers() const { return line_.use_count(); }
+  // After adding so many commands to its output. On a shared one they go with the others' commands.
+  void Send(size_t commands);
   // Connects again, after a pause, to where this error reply points.
   void Redirect(const Reply& error);
 
@@ -44,9 +52,11 @@ class OwnerLink {
 
   Workplace& place_;
   const uint32_t slot_;
+  const Lines::Channel channel_;
   const Handlers handlers_;
-  std::optional<Connection> connection_;
-  Instant heard_;  // Or when nothing was due.
+  std::shared_ptr<Line> line_;
+  std::shared_ptr<Line::Sender> sender_;  // Set with the line.
+  Instant heard_;                         // Or when nothing was due.
   Instant connect_at_;
 };
 
@@ -60,6 +70,7 @@ class Lane {
     size_t pipeline = 0;
     uint64_t requests = UINT64_MAX;  // The most to offer.
     bool track_coverage = false;
+    Lines::Channel channel;
   };
   using MakeScript = std::function<std::unique_ptr<Script>(const LaneRecord&)>;
 
@@ -81,7 +92,7 @@ class Lane {
   };
 
   void Send();
-  void OnReplies(std::vector<Reply>& replies);
+  void OnReplies(std::span<Reply> replies);
   void Settle(const Reply& reply, Duration now);
   void NoteError(const Reply& reply);
   void AbandonInFlight();

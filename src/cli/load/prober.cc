@@ -12,11 +12,11 @@ class Probe {
  public:
   using OnAnswer = std::function<void(const Reply&, Counts)>;
 
-  Probe(Workplace& place, uint32_t slot, OnAnswer on_answer)
+  Probe(Workplace& place, uint32_t slot, Lines::Channel channel, OnAnswer on_answer)
       : place_(place),
         on_answer_(std::move(on_answer)),
-        link_(place, slot,
-              {.on_replies = [this](std::vector<Reply>& replies) { OnReplies(replies); },
+        link_(place, slot, channel,
+              {.on_replies = [this](std::span<Reply> replies) { OnReplies(replies); },
                .on_lost = [this] { replies_due_ = 0; }}) {}
 
   void Tend() { link_.Tend(replies_due_ > 0); }
@@ -31,11 +31,11 @@ class Probe {
       AppendCommand(link_.connection()->output(), command);
     }
     replies_due_ = commands.size();
-    link_.connection()->Flush();
+    link_.Send(commands.size());
   }
 
  private:
-  void OnReplies(std::vector<Reply>& replies) {
+  void OnReplies(std::span<Reply> replies) {
     for (const Reply& reply : replies) {
       if (reply.IsError()) return OnError(reply);
       if (--replies_due_ == 0) {
@@ -71,7 +71,7 @@ class WatermarkProber : public Prober {
         options_(options),
         key_(KeyInSlot("bench:probe:", slot)),
         lanes_(std::move(lanes)),
-        probe_(place, slot, std::bind_front(&WatermarkProber::OnAnswer, this)) {}
+        probe_(place, slot, options.channel, std::bind_front(&WatermarkProber::OnAnswer, this)) {}
 
   // Asking again on the tick, not on the answer, bounds the rate of probes.
   void Tick() override {
@@ -120,7 +120,7 @@ class WaitProber : public Prober {
       commands_ = {{"EXISTS", key}, {"HARBOR.WAIT", key, options.peer, "0"}};
     }
     for (int i = 0; i <= kOverlap / interval_; ++i) {
-      probes_.emplace_back(place, slot, std::bind_front(&WaitProber::OnAnswer, this));
+      probes_.emplace_back(place, slot, std::nullopt, std::bind_front(&WaitProber::OnAnswer, this));
     }
   }
 

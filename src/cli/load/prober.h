@@ -19,6 +19,7 @@ struct ProbeOptions {
   LagProbe kind = LagProbe::kAuto;
   std::string peer = "dr";
   Duration interval = 10ms;
+  Lines::Channel channel;  // Of kWatermark.
 };
 
 // Tells the lanes of one log which of their writes are covered.

@@ -97,6 +97,8 @@ class Bench : public Verb {
     app.add_option("--seed", seed_, "Fixes all keys and values; by default they are fresh");
     app.add_option("--connections", plan.connections, "Connections for each log")
         ->check(InRange(1, 1024));
+    app.add_flag("--by-node", options_.by_node,
+                 "Let a node's logs share those connections, as cluster clients do");
     app.add_option("--pipeline", options_.pipeline,
                    "Requests in flight on each; 0 is 20,000 if paced, else 1,000 a log")
         ->check(InRange(0, 10'000'000));
