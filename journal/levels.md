@@ -44,6 +44,8 @@ The kills left unknown outcomes, and no refusals. `finalize` took 0.14 to 0.24 s
 Spin searches 132,465 states, and each of ten weakened rules fails. Of 1,000 seeds of the kind that mixes levels, two failed.
 One was [an older bug of commits](bugs/fenced-owner-writes-past-a-gap.md). In the other, nothing restarted an empty node that had rightly exited, and tracing it showed [a flaw in the fence](bugs/stray-cluster-stops-old-nodes.md).
 
+Three guards were then removed together: the check of each batch, the key of joins, and a join's expecting the settings. The three directed tests that are meant for them failed.
+
 The earlier release in all these tests is this tree with a lower ceiling. It can read everything, so the simulator checks that it is never given the chance. The next release should roll from the real 0.4.0.
 
 ## Wrong guesses
