@@ -112,14 +112,14 @@ TEST(Pacing, ABurstKeepsUpThoughBusyNodesDelayEveryBatch) {
 
 TEST(Pacing, ABacklogThatHasLeftMemoryShrinksBesideABurstThoughReadsAreSlow) {
   Plan plan = BurstPlan();
-  plan.options.open_log.tail_bytes = 4 * kMiB;
+  plan.options.open_log.tail_bytes = 8 * kMiB;
   Scenario scenario(plan);
   scenario.AwaitWatermark(scenario.Write(3));
   scenario.world().fabric().Cut("primary", "dr");
-  scenario.Write(40);
+  scenario.Write(60);
   scenario.world().fabric().Heal();
   scenario.intercept = [](const Message& message) {
-    return Fate{.delay = message.method == ReadBlocks::kMethod ? 80ms : 0ms};
+    return Fate{.delay = message.method == ReadBlocks::kMethod ? 200ms : 0ms};
   };
   WorstLagOfBurst(scenario);
   WorstLagOfBurst(scenario);
