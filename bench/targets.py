@@ -124,7 +124,8 @@ class Pair:
             loading = pool.submit(
                 rig.run_bench, *rig.primary, "--rate", self.rate, "--seconds", seconds, "--json",
                 "--series", "--start-at", f"{start:.3f}", "--record", record, "--drain-seconds",
-                120, "--timeout-seconds", 120, "--burst-ms", self.options.burst_ms, *flags)
+                120, "--timeout-seconds", 120, "--burst-ms", self.options.burst_ms, *flags,
+                *["--by-node"] * self.options.by_node)
             meddle(start)
         run: Json = json.loads(loading.result())
         done = run["acknowledged"]
@@ -227,7 +228,8 @@ class Rows:
              logs_a_node: int = 1) -> Iterator[Pair]:
         scale = self.options.scale
         nodes = max(round(primary * scale), min(primary, 5))
-        with (rig := Rig(replace(self.setup, primary_nodes=nodes, logs=nodes * logs_a_node,
+        logs = nodes * (self.options.logs_a_node or logs_a_node)
+        with (rig := Rig(replace(self.setup, primary_nodes=nodes, logs=logs,
                                  dr_nodes=max(round(dr * scale), min(dr, 18))))):
             if writes := round(fill * self.options.fill * 1e6 * nodes):
                 rig.run_bench(*rig.primary, "--rate", 0, "--requests", writes, "--drain-seconds",
@@ -491,6 +493,8 @@ def main() -> None:
     add("--fill", type=float, default=1,
         help="millions of writes that each node takes first, so that it compacts (%(default)s)")
     add("--burst-ms", type=float, default=1, help="as for harbor bench (%(default)s)")
+    add("--logs-a-node", type=int, help="in place of the row's own number")
+    add("--by-node", action="store_true", help="as for harbor bench")
     add("--steal", type=float, default=0,
         help="the share of the time for which overload stops each node (%(default)s)")
     add("--victims", nargs="+", choices=victims, default=victims, help="of kill and pause")
