@@ -204,6 +204,9 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A transaction committed without a script that its node did not know](transaction-commits-without-an-unknown-script.md)
 - [A transaction that spanned a promotion committed without its script](transaction-commits-without-its-script.md)
 - [A fenced owner wrote past a gap, and its heir aborted](fenced-owner-writes-past-a-gap.md)
+- [Below full width, seconds of acknowledged keys gave errors](joined-run-hides-acknowledged-keys.md)
+- [A recovered standby served on after its stream turned out to have had more](recovered-standby-ignores-its-streams-witness.md)
+- [A source kept its watermarks though the standby had lost a stream](watermark-outlives-a-lost-stream.md)
 
 ## 13. A small fault of a disk was taken for a large one
 

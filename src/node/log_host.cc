@@ -435,6 +435,13 @@ bool LogHost::HasLost(LogId log) const {
   return held != held_.end() && held->second.context && held->second.context->standing.HasLost();
 }
 
+bool LogHost::AwaitsLostStream(LogId log) const {
+  const auto held = held_.find(log);
+  if (held == held_.end() || !held->second.context) return false;
+  const auto* search = held->second.context->standing.As<Standing::Searching>();
+  return search != nullptr && search->stream_has_lost;
+}
+
 Lander& LogHost::GetLander(LogId stream) {
   const auto held = held_.find(stream);
   if (held == held_.end() || !held->second.lander) FailNotOpen(stream);
@@ -453,16 +460,18 @@ Task<Collected> LogHost::Answer(Collect request) {
     if (auto answer = co_await early.Outcome(); answer.ok()) co_return std::move(*answer);
   }
   co_await WaitIfOpening(request.stream);
+  if (HasLost(request.stream) && !held_.at(request.stream).lander) {
+    FailNotOpen(request.stream, Fault::kCorrupt);
+  }
   co_return co_await GetLander(request.stream).Answer(request).Get();
 }
 
-void LogHost::FailNotOpen(LogId log) const {
+void LogHost::FailNotOpen(LogId log, Fault fault) const {
   const auto held = held_.find(log);
   if (held != held_.end() && held->second.context && held->second.context->standing.IsHeldUp()) {
-    Fail(Fault::kNotOwner, "log {} is not open: {}", Raw(log),
-         held->second.context->standing.Describe());
+    Fail(fault, "log {} is not open: {}", Raw(log), held->second.context->standing.Describe());
   }
-  Fail(Fault::kNotOwner, "log {} is not open on this node", Raw(log));
+  Fail(fault, "log {} is not open on this node", Raw(log));
 }
 
 Position LogHost::Accept(const AcceptLoss& request) {

@@ -55,6 +55,8 @@ class LogHost final : public LogRouter {
   Task<Collected> Answer(Collect request);
   // Whether this node holds the log, and knows it to have lost committed data.
   bool HasLost(LogId log) const;
+  // Whether its takeover waits for a landing stream that has.
+  bool AwaitsLostStream(LogId log) const;
   // Returns once the log is open here, or soon if it is not about to be.
   Task<> WaitIfOpening(LogId log);
 
@@ -96,7 +98,7 @@ class LogHost final : public LogRouter {
   };
 
   std::vector<LogStatus> StatusWhere(bool (*is_wanted)(LogId)) const;
-  [[noreturn]] void FailNotOpen(LogId log) const;
+  [[noreturn]] void FailNotOpen(LogId log, Fault fault = Fault::kNotOwner) const;
   Task<> ForwardViewChanges();
   void Reconcile(Scope& logs, bool balance);
   Duration PauseAfterFailing(LogId log);

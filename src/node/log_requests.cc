@@ -79,6 +79,7 @@ Sink& SinkFor(LogHost& host, const Route& route) {
   if (host.HasLost(route.log) && !host.Find(route.log)) {
     throw DamageAtPeer("it has lost committed data");
   }
+  if (host.AwaitsLostStream(route.log)) throw DamageAtPeer("entries that had landed may be lost");
   return host.Get(route.log).mirror.sink();
 }
 

@@ -75,7 +75,8 @@ class Server:
         after = metrics(self.host)
         served = re.findall(r'harbor_log_open\{.*log="(\d+)".* 1\n', "".join(after.values()))
         # Streams have higher numbers than any log.
-        due = sum(int(log) < plan.logs for log in served) * plan.rate / plan.logs * (time.time() - at)
+        logs = sum(int(log) < plan.logs for log in served)
+        due = logs * plan.rate / plan.logs * (time.time() - at)
         if (taken := total(after, "harbor_entries_total") - before) < due / 20:
             raise RuntimeError(f"the load is not flowing: {taken:.0f} writes here, of {due:.0f}")
 

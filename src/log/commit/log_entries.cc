@@ -99,6 +99,10 @@ Task<> LogEntries::Store() {
   for (const Position wanted = queued_; stored() < wanted;) {
     const auto turn = co_await storing_.Lock();
     if (stored() >= wanted) break;
+    // The log closes only a little after a stripe is fenced, and its entries have left the queue.
+    if (unstored_.empty() || unstored_.front().run->first != stored() + 1) {
+      Fail(Fault::kFenced, "the log's last stripe was not committed");
+    }
     std::vector<Unpacked> parts;
     size_t tiny_bytes = 0;
     std::vector<std::pair<RunPtr, Frames>> runs;

@@ -32,10 +32,8 @@ LogWriter::LogWriter(LogContext& context, Directory& directory, std::unique_ptr<
 Task<> LogWriter::Append(std::vector<Chunk> chunks) {
   const Instant began = Now();
   const auto turn = co_await appending_.Lock();
-  // The log closes a little after a stripe is fenced, and the next may be waiting here already.
-  if (!chunks.empty() && chunks.front().first > segment_.last + 1) {
-    Fail(Fault::kFenced, "the log's last stripe was not committed");
-  }
+  // No heir could open a log that has such a stripe.
+  HARBOR_CHECK(!chunks.empty() && chunks.front().first == segment_.last + 1);
   LogStripe stripe{.chunks = std::move(chunks)};
   while (true) {
     while (open_->failed() && !SpareReady()) {

@@ -19,7 +19,7 @@ class LogWriter {
 
   Applied end() const { return {segment_.last, segment_.last_time_ms}; }
 
-  // Waits for as long as there are too few nodes. Throws kFenced, and then takes no later entry.
+  // Waits for as long as there are too few nodes. Throws kFenced.
   Task<> Append(std::vector<Chunk> chunks);
   // Makes a log with no entries begin after this one, as the directory has just recorded.
   void StartAfter(Applied start);

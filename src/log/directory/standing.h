@@ -68,6 +68,7 @@ class Standing {
     std::vector<NodeId> nodes;
     std::vector<std::string> names;  // Of those nodes.
     std::string reason;              // What a stream last said in place of an answer.
+    bool stream_has_lost = false;    // That it has lost committed data.
   };
   // etcd's pointer may not lead to the log's latest directory.
   struct Stale {

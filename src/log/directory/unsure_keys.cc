@@ -56,7 +56,10 @@ void UnsureKeys::NoteFollowing(Applied end, std::span<const Unpacked> entries) {
   for (const auto& [chunk, run] : entries) {
     if (run->last <= end.position) continue;
     if (end.position < first_) sure_time_ms_ = end.time_ms;
-    if (run->last >= first_) AddKeys(*run, following_rows_);
+    if (run->last >= first_) {
+      if (run->first < first_) sure_time_ms_ = Slice(run, run->first, first_ - 1)->last_time_ms;
+      AddKeys(*Slice(run, std::max(first_, run->first), run->last), following_rows_);
+    }
     end = {run->last, run->last_time_ms};
   }
   if (rows_) Publish();

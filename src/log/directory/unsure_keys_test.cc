@@ -1,5 +1,6 @@
 #include "log/directory/unsure_keys.h"
 
+#include "log/state/rows.h"
 #include "testkit/fakes/test_errors.h"
 #include "testkit/world/world.h"
 
@@ -16,6 +17,14 @@ std::vector<Chunk> Change(Position position) {
   AppendEntry(entries, 1, effects);
   return {PlainChunk(ParseRun(position, entries))};
 }
+
+struct NoRows final : Snapshot {
+  Applied applied() const override { return {}; }
+  std::optional<Bytes> Get(BytesView) const override { return std::nullopt; }
+  void Scan(BytesView, BytesView, const RowVisitor&) const override {}
+  void WalkBack(BytesView, BytesView, const RowVisitor&, const GapVisitor&) const override {}
+  uint64_t EstimateRows(RowKind) const override { return 0; }
+};
 
 bool Withholds(const UnsureKeys& keys) {
   return Attempt([&keys] { keys.RequireNone(); }).Is(Fault::kUnavailable);
@@ -34,6 +43,26 @@ TEST(UnsureKeys, AreShownOnceEachLanderThatNamedThemIsSure) {
   EXPECT_TRUE(Withholds(keys));
   keys.NoteAnswer(kFirst, Epoch{5}, std::nullopt);
   EXPECT_FALSE(Withholds(keys));
+}
+
+TEST(UnsureKeys, LeaveOutTheSurePartOfARun) {
+  sim::World world;
+  const auto entered = world.tester().Enter();
+  Bytes entries;
+  for (const char* key : {"sure", "unsure"}) {
+    Bytes effects;
+    AppendEffect(effects, {.kind = EffectKind::kPutString, .key = key, .value = "v"});
+    AppendEntry(entries, entries.empty() ? 10 : 20, effects);
+  }
+  const auto run = std::make_shared<const harbor::Run>(ParseRun(1, entries));
+  UnsureKeys keys;
+  keys.Add(*Slice(run, 2, 2));
+  keys.NoteFollowing({}, std::vector<Unpacked>{{PlainChunk(*run), run}});
+  const auto snapshot = keys.Guard(std::make_shared<NoRows>());
+  EXPECT_EQ(snapshot->Get(RowKey(RowKind::kString, "sure")), std::nullopt);
+  EXPECT_THROW(snapshot->Get(RowKey(RowKind::kString, "unsure")), Error);
+  keys.RequireTimeReached(10, 2);
+  EXPECT_THROW(keys.RequireTimeReached(11, 2), Error);
 }
 
 TEST(UnsureKeys, IgnoreAnswersThatComeLate) {

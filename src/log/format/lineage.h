@@ -15,7 +15,7 @@ struct Ancestor {
   uint64_t first_serial = 0;
   // If `recover` took that directory from the disks: the serial of the last log extent it named.
   uint64_t recovered_through = 0;
-  // And the streams of its own grant. See log/takeover/recovered_streams.h.
+  // And the streams of its grant. See log/takeover/recovered_streams.h.
   std::vector<LogId> recovered_streams;
 
   bool Has(const CopyId& copy) const {

@@ -219,9 +219,15 @@ Task<bool> LandedEntries::CollectFrom(std::vector<LogId> streams, Round round) {
   }
   size_t answered = 0;
   size_t open = 0;
+  size_t lost = 0;
   std::vector<Chunk> pool;
   while (auto answer = co_await answers.Next()) {
     if (answer->result.Is(Fault::kFenced)) *answer->result;
+    // No lander is left to void the grant. The takeover tells the source instead.
+    if (answer->result.Is(Fault::kCorrupt) && ++lost == streams.size() && asked &&
+        !asked.is_own()) {
+      CloseLog(answer->result.error());
+    }
     if (!answer->result.ok()) continue;
     Collected& collected = *answer->result;
     ++answered;

@@ -25,12 +25,23 @@ void Weigh(StreamsWord& word, const Grant& grant, LogId stream, const Collected&
   }
 }
 
+Standing::Searching SearchAwaiting(const std::map<LogId, std::optional<Error>>& streams) {
+  Standing::Searching search{.wait = Standing::Searching::Wait::kStreams};
+  for (const auto& [stream, said] : streams) {
+    if (!said) continue;
+    const bool has_lost = said->fault() == Fault::kCorrupt;
+    if (has_lost || search.reason.empty()) search.reason = said->what();
+    search.stream_has_lost |= has_lost;
+  }
+  return search;
+}
+
 }  // namespace
 
 Task<StreamsWord> CollectLanded(LogContext& context, Intent intent, Inheritance& found) {
   const DirectoryState& state = found.state;
   const Position stored = SureEnd(found);
-  std::map<LogId, std::string> awaited;  // With what each last said.
+  std::map<LogId, std::optional<Error>> awaited;  // With what each last said.
   Gather<Collected> answers;
   for (const LogId stream : state.grant.streams) {
     const Collect request{.stream = stream,
@@ -42,7 +53,7 @@ Task<StreamsWord> CollectLanded(LogContext& context, Intent intent, Inheritance&
                           .shown = stored,
                           .stores_all = state.grant.is_own() && intent == Intent::kWrite,
                           .since = state.grant.is_own() ? state.grant.Since(stream) : Epoch{}};
-    const auto note = [&said = awaited[stream]](const Error& error) { said = error.what(); };
+    const auto note = [&said = awaited[stream]](const Error& error) { said = error; };
     answers.Add(Raw(stream), CollectAndReport(context.cluster, request, note));
   }
   StreamsWord word;
@@ -56,8 +67,7 @@ Task<StreamsWord> CollectLanded(LogContext& context, Intent intent, Inheritance&
       if (state.grant.is_own()) Weigh(word, state.grant, stream, collected);
       std::ranges::move(collected.chunks, std::back_inserter(pool));
     } else if (!context.standing.HasLost()) {
-      context.standing.Become(Standing::Searching{.wait = Standing::Searching::Wait::kStreams,
-                                                  .reason = awaited.begin()->second});
+      context.standing.Become(SearchAwaiting(awaited));
     }
   }
   if (word.committed > 0 && word.committed >= state.SealedEnd().position)

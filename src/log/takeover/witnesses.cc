@@ -301,7 +301,7 @@ Task<Inheritance> InheritUnlessInDoubt(LogContext& context, Intent intent, AskPe
       GenerationOf(pointer.directory.id.epoch) < GenerationOf(context.claim.epoch());
   if (may_have_missed) {
     ancestors.back().recovered_through = found.last_extent.serial;
-    if (found.state.grant.is_own()) ancestors.back().recovered_streams = found.state.grant.streams;
+    ancestors.back().recovered_streams = found.state.grant.streams;
   }
   ancestors.push_back(OwnDirectories(context.ids));
   if (may_have_missed) co_await RequireNoLaterBlocks(context, ancestors);

@@ -144,6 +144,27 @@ TEST(Landing, WhatLandedIsKeptWhenALossAfterItIsAccepted) {
   EXPECT_EQ(scenario.ReadAll(dr), last);
 }
 
+TEST(Landing, AWatermarkEndsWhenEveryStreamHasLostData) {
+  for (const bool sink_moves : {true, false}) {
+    SCOPED_TRACE(sink_moves);
+    Scenario scenario(QuietPair());
+    Site& dr = scenario.dr();
+    AwaitLanding(scenario);
+    LandUncollected(scenario);
+    Node& sink = scenario.Owner(dr);
+    for (const DirectoryState state = StateOf(scenario, dr); LogId stream : state.grant.streams) {
+      ASSERT_NE(dr.Owner(stream), &sink);
+      dr.Owner(stream)->machine.Crash();
+      auto pointer = UnpackMeta<Pointer>(dr.etcd().Get(PointerKey(stream)).value);
+      pointer.committed += 1000;
+      dr.etcd().Apply({.put = {{PointerKey(stream), PackMeta(pointer)}}});
+    }
+    if (sink_moves) dr.Boot(sink);
+    scenario.RunFor(20s);
+    EXPECT_EQ(scenario.Watermark(), std::nullopt) << scenario.Describe();
+  }
+}
+
 TEST(Landing, WhatLandedIsReadBelowFullWidth) {
   Scenario scenario(QuietPair(kWide, 14));
   AwaitLanding(scenario);
