@@ -137,6 +137,7 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
     auto done = Then([this](size_t) {
       sending_.clear();
       Flush();
+      handlers_.on_sent();
     });
     // The default condition would cut the buffer into writes of 64 KiB.
     const auto all = [](error_code error, size_t) { return error ? 0 : kMaxMessageBytes; };

@@ -41,6 +41,7 @@ class Connection {
     std::function<void(std::vector<Reply>&)> on_replies;
     // The last call: kRefused for bad credentials, kCorrupt for bad replies, or kUnreachable.
     std::function<void(const Error&)> on_failure;
+    std::function<void()> on_sent = [] {};  // The socket has taken what was flushed.
   };
 
   Connection(boost::asio::io_context& io, const Credentials& credentials, std::string address,

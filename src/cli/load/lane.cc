@@ -10,9 +10,9 @@ constexpr Duration kSuspectAfter = 200ms;
 constexpr Duration kConnectTimeout = 2s;
 constexpr Duration kReconnectPause = 10ms;
 constexpr size_t kMaxInFlightBytes = 32 * kMiB;
-// Enough to keep a socket full. To make all of a long backlog at once would keep the thread from
-// its replies and probes for seconds. See journal/twice-the-peak.md.
-constexpr size_t kMaxUnsentBytes = 512 * kKiB;
+// More requests are made once the socket has taken these. To make a long backlog at once would keep
+// the thread from its replies and probes for seconds. See journal/twice-the-peak.md.
+constexpr size_t kMaxUnsentBytes = 64 * kKiB;
 
 }  // namespace
 
@@ -44,6 +44,7 @@ void OwnerLink::Connect() {
     handlers_.on_replies(replies);
   };
   sender_->on_failure = [this](const Error& error) { Lose(error); };
+  sender_->on_sent = handlers_.on_sent;
   const Router& router = place_.router;
   line_ = place_.lines.To(place_.io, router.credentials(), router.Owner(slot_), channel_);
   line_->Join(sender_);
@@ -79,7 +80,8 @@ Lane::Lane(Workplace& place, LaneRecord record, const Options& options,
       coverage_(place.measured),
       link_(place, record_.first_slot, options.channel,
             {.on_replies = [this](std::span<Reply> replies) { OnReplies(replies); },
-             .on_lost = [this] { AbandonInFlight(); }}) {}
+             .on_lost = [this] { AbandonInFlight(); },
+             .on_sent = [this] { Send(); }}) {}
 
 void Lane::OfferThrough(Duration time) {
   started_ = true;

@@ -28,6 +28,7 @@ class OwnerLink {
   struct Handlers {
     std::function<void(std::span<Reply>)> on_replies;
     std::function<void()> on_lost;  // No reply that is still due will come.
+    std::function<void()> on_sent = [] {};
   };
 
   OwnerLink(Workplace& place, uint32_t slot, Lines::Channel channel, Handlers handlers)

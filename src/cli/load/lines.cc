@@ -8,7 +8,8 @@ namespace harbor::load {
 Line::Line(boost::asio::io_context& io, const Credentials& credentials, std::string address)
     : connection_(io, credentials, std::move(address),
                   {.on_replies = [this](std::vector<Reply>& replies) { Deliver(replies); },
-                   .on_failure = [this](const Error& error) { Abort(error); }}) {}
+                   .on_failure = [this](const Error& error) { Abort(error); },
+                   .on_sent = [this] { Refill(); }}) {}
 
 void Line::Join(std::weak_ptr<Sender> sender) {
   std::erase_if(senders_, [](const auto& one) { return one.expired(); });
@@ -38,6 +39,15 @@ void Line::Deliver(std::span<Reply> replies) {
     if (expected_.front().second == 0) expected_.pop_front();
     if (sender) sender->on_replies(replies.first(count));
     replies = replies.subspan(count);
+  }
+  connection_.Flush();
+}
+
+// They take turns to be first, since one large request can fill the output.
+void Line::Refill() {
+  if (!senders_.empty()) std::ranges::rotate(senders_, senders_.begin() + 1);
+  for (const std::weak_ptr<Sender>& one : senders_) {
+    if (const std::shared_ptr<Sender> sender = one.lock()) sender->on_sent();
   }
   connection_.Flush();
 }

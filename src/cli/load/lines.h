@@ -15,6 +15,7 @@ class Line : public std::enable_shared_from_this<Line> {
   struct Sender {
     std::function<void(std::span<Reply>)> on_replies;
     std::function<void(const Error&)> on_failure;
+    std::function<void()> on_sent;  // It may add more commands.
   };
 
   Line(boost::asio::io_context& io, const Credentials& credentials, std::string address);
@@ -30,6 +31,7 @@ class Line : public std::enable_shared_from_this<Line> {
 
  private:
   void Deliver(std::span<Reply> replies);
+  void Refill();
 
   std::vector<std::weak_ptr<Sender>> senders_;
   std::deque<std::pair<std::weak_ptr<Sender>, size_t>> expected_;
