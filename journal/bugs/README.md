@@ -488,3 +488,4 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A late replay of the journal left a copy that nothing deleted](late-replay-leaves-an-unknown-copy.md)
 - [`branch drop` believed an etcd that had just been emptied](drop-believes-an-emptied-etcd.md)
 - [A stray cluster's level stopped nodes that had data](stray-cluster-stops-old-nodes.md)
+- [An import failed on keys that expired while it copied them](import-fails-on-a-key-that-expires.md)
