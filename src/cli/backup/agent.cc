@@ -52,9 +52,11 @@ class Agent {
   std::vector<LogId> NeedingBases() const {
     return LogsWhere([this](LogId log) {
       const Chain* chain = Growing(log);
-      return chain == nullptr ||
-             (new_base_after_ &&
-              std::abs(chain->end_date_ms - chain->base.ready_date_ms) >= *new_base_after_ / 1ms);
+      if (chain == nullptr) return true;
+      // Clocks that were set back to before its base leave a chain with no dates.
+      const Duration length = 1ms * (chain->end_date_ms - chain->base.ready_date_ms);
+      return chain->IsWhole() &&
+             (length < -kHeartbeat || length >= new_base_after_.value_or(Duration::max()));
     });
   }
 
@@ -85,24 +87,21 @@ class Agent {
   // A moment can be restored only if every log has an entry after it. So this goes on until all
   // have passed the newest row or entry so far, or stand still.
   Task<Result<>> Settle() {
-    WallMs goal_ms = 0;
-    for (const LogId log : LogsWhere(std::bind_front(&Agent::Growing, this))) {
-      goal_ms = std::max({goal_ms, Growing(log)->end_date_ms, Growing(log)->base.ready_date_ms});
-    }
-    goal_ms += 2 * Chain::kMarginMs + (has_all_logs_ ? 0 : kHeartbeat / 1ms);
-    const auto is_behind = [&](LogId log) {
-      const Chain* chain = Growing(log);
-      return chain != nullptr && !chain->is_still && chain->end_date_ms < goal_ms;
+    const auto behind = [this] {
+      const auto moves = [this](LogId log) { return Growing(log) && !Growing(log)->is_still; };
+      return copier_.settling().Behind(LogsWhere(moves), has_all_logs_ ? 0s : kHeartbeat);
     };
-    for (const Instant give_up = Now() + kLongestSettling;; co_await Sleep(200ms)) {
-      const Result<> copied = co_await ForLogs(LogsWhere(is_behind), &ChainCopier::CopyEntries);
-      if (!copied.ok() || LogsWhere(is_behind).empty()) co_return copied;
-      if (Now() < give_up) continue;
-      co_return Error(
-          Fault::kUnavailable,
-          fmt::format("log {} lags behind the others, so the newest times cannot be restored yet",
-                      Raw(LogsWhere(is_behind).front())));
+    Result<> copied = co_await CopyEntries();
+    copier_.settling().Begin();
+    for (const Instant give_up = Now() + kLongestSettling; copied.ok() && !behind().empty();) {
+      if (Now() >= give_up) {
+        co_return Error(Fault::kUnavailable,
+                        "the logs lag far apart, so the newest times cannot be restored yet");
+      }
+      co_await Sleep(100ms);
+      copied = co_await ForLogs(behind(), &ChainCopier::CopyEntries);
     }
+    co_return copied;
   }
 
   Task<> Save() {

@@ -125,9 +125,11 @@ Task<> ChainCopier::Grow(LogId log, RoundId began) {
     if (read->chunks.empty()) co_return NoteNothingNew(log, chain, asked_at);
     goal = std::min(goal, read->last);
     HARBOR_CHECK(read->chunks.front().first == chain.end.position + 1);
+    const WallMs first_ms = read->chunks.front().first_time_ms;
     const Applied last{read->chunks.back().last, read->chunks.back().last_time_ms};
     const NewPart part = co_await Prepare(std::move(read->chunks), last);
     if (!IsAsItWas(log, chain)) continue;
+    if (&chains.at(began) == Newest(log)) settling_.Note(log, read->term, first_ms, last.time_ms);
     std::vector<Term> terms;
     if (read->term.id != chain.end.term) terms.push_back(read->term);
     chain.end = {last.position, read->term.id};

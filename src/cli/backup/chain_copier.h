@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/backup/round_writer.h"
+#include "cli/backup/settling.h"
 #include "cli/backup/transfer.h"
 #include "cli/operate/site.h"
 #include "core/runtime/pace.h"
@@ -16,6 +17,7 @@ class ChainCopier {
               Transfer& progress)
       : site_(site), writer_(writer), hold_(hold), rate_(bytes_per_second), progress_(progress) {}
 
+  Settling& settling() { return settling_; }
   // The log's newest chain that has not ended, or null.
   const Chain* Newest(LogId log) const;
   // Finishes that chain's base, or else copies a new one.
@@ -43,6 +45,7 @@ class ChainCopier {
   const uint64_t hold_;
   const uint64_t rate_;
   Transfer& progress_;
+  Settling settling_;
   Pace pace_;
   Instant impatient_until_ = Instant::min();
   std::map<LogId, std::pair<LogPoint, Instant>> ends_;  // Where a log was seen to end, and since.

@@ -62,6 +62,15 @@ std::vector<DateSpan> BackupContents::Restorable() const {
   return common;
 }
 
+std::optional<DateSpan> BackupContents::Latest() const {
+  std::vector<DateSpan> spans = Restorable();
+  if (spans.empty()) return std::nullopt;
+  const WallMs end_ms = Ends().value().from_ms - Chain::kMarginMs;
+  std::erase_if(spans, [end_ms](const DateSpan& span) { return span.from_ms > end_ms; });
+  if (spans.empty()) return std::nullopt;
+  return DateSpan{spans.back().from_ms, std::min(spans.back().through_ms, end_ms)};
+}
+
 std::string BackupContents::WhyNotRestorable() const {
   for (uint32_t log = 0; log < source.value().logs; ++log) {
     if (Furthest(LogId{log}) != nullptr) continue;

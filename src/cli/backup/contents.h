@@ -17,6 +17,8 @@ struct BackupContents {
 
   // When every log has a whole chain, in order.
   std::vector<DateSpan> Restorable() const;
+  // The one of those with the newest entries, which wrong clocks may have dated before others.
+  std::optional<DateSpan> Latest() const;
   // Why no time is, and what to do about it.
   std::string WhyNotRestorable() const;
   // The earliest and the latest of the logs' last entries. Empty unless each has a whole chain.

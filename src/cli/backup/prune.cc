@@ -8,16 +8,18 @@ namespace {
 
 constexpr size_t kDeletesAtOnce = 32;
 
-// The newest chain that gives all that those before it give from the cutoff on, or null.
-const Chain* OldestNeeded(const std::map<RoundId, Chain>& chains, WallMs cutoff_ms) {
+// The newest chain that gives all that those before it give of the kept times, or null.
+const Chain* OldestNeeded(const std::map<RoundId, Chain>& chains, DateSpan kept) {
   const Chain* found = nullptr;
   WallMs reached_ms = INT64_MIN;
   for (const auto& [began, chain] : chains) {
     const std::optional<DateSpan> span = chain.Span();
     if (!span) continue;
-    const bool takes_over = reached_ms < cutoff_ms || reached_ms <= span->through_ms;
-    if (span->from_ms <= cutoff_ms && takes_over) found = &chain;
-    reached_ms = std::max(reached_ms, span->through_ms);
+    const bool takes_over = reached_ms < kept.from_ms || reached_ms <= span->through_ms;
+    if (span->from_ms <= kept.from_ms && takes_over) found = &chain;
+    // Wrong clocks may have dated an ended one far ahead.
+    const WallMs most_ms = chain.stage == Chain::Stage::kEnded ? kept.through_ms : INT64_MAX;
+    reached_ms = std::max(reached_ms, std::min(span->through_ms, most_ms));
   }
   return found;
 }
@@ -51,15 +53,15 @@ Task<> DeleteAll(ObjectStore& store, std::vector<std::string> names, Transfer& p
 
 Task<Pruning> PruneBackup(ObjectStore& store, Duration keep, bool dry_run, Transfer& progress) {
   BackupContents contents = co_await ReadExistingContents(store);
-  const std::vector<DateSpan> before = contents.Restorable();
-  if (before.empty()) throw Error(Fault::kRefused, contents.WhyNotRestorable());
+  const std::optional<DateSpan> latest = contents.Latest();
+  if (!latest) throw Error(Fault::kRefused, contents.WhyNotRestorable());
   // Neither clock can shorten what is kept by being ahead.
-  const WallMs cutoff_ms = std::min(before.back().through_ms, WallNow()) - keep / 1ms;
+  const WallMs cutoff_ms = std::min(latest->through_ms, WallNow()) - keep / 1ms;
 
   Pruning pruning;
   std::vector<Trail> heirs;
   for (const auto& [log, chains] : contents.chains) {
-    const Chain* heir = OldestNeeded(chains, cutoff_ms);
+    const Chain* heir = OldestNeeded(chains, {cutoff_ms, latest->through_ms});
     if (heir == nullptr || heir->began == chains.begin()->first) continue;
     contents.horizons[log] = heir->began.stamp;
     pruning.chains += std::distance(chains.begin(), chains.lower_bound({heir->began.stamp}));

@@ -135,9 +135,9 @@ Task<FoundPoint> FindRestorePoint(ObjectStore& store, const BackupContents& cont
     co_return co_await AtDate(store, contents, *wish.date_ms, /*wants_latest=*/false, progress);
   }
   if (!wish.ends && !contents.HasStopped()) {
-    const std::vector<DateSpan> spans = contents.Restorable();
-    if (spans.empty()) throw Error(Fault::kNotFound, contents.WhyNotRestorable());
-    co_return co_await LatestIn(store, contents, spans.back(), progress);
+    const std::optional<DateSpan> latest = contents.Latest();
+    if (!latest) throw Error(Fault::kNotFound, contents.WhyNotRestorable());
+    co_return co_await LatestIn(store, contents, *latest, progress);
   }
   FoundPoint found{{source, contents.Ends().value().from_ms, /*is_one_moment=*/false}};
   for (Trail& trail : co_await FollowTrails(store, contents, std::move(furthest), progress)) {

@@ -61,7 +61,7 @@ class Overview {
       }
       growing_ += !chains.empty() && chains.rbegin()->second.stage == Chain::Stage::kGrowing;
     }
-    if (!spans_.empty()) latest_ms_ = spans_.back().through_ms;
+    if (const std::optional<DateSpan> latest = contents.Latest()) latest_ms_ = latest->through_ms;
     if (has_stopped_) latest_ms_ = contents.Ends().value().from_ms;
     if (!latest_ms_) problem_ = contents.WhyNotRestorable();
   }

@@ -74,5 +74,12 @@ TEST(BackupStories, WhatIsRestoredIsExactAndHasAllThatTheLastRunFound) {
   }
 }
 
+// In these, the last run begins while the primary's nodes follow several clocks.
+TEST(BackupStories, ARunEndsOnlyOnceItsLogsHaveOneMoment) {
+  for (const uint64_t seed : {36, 43, 49}) {
+    TellStory(seed);
+  }
+}
+
 }  // namespace
 }  // namespace harbor::simulate

@@ -148,6 +148,21 @@ TEST(TakingBackups, AForkThatRejoinDropsStartsANewChain) {
   run.ExpectRestored();
 }
 
+TEST(TakingBackups, TheLatestMomentIsTheNewestThoughClocksWereAheadBefore) {
+  Backups run;
+  for (const Duration skew : {24h, 0h}) {
+    for (Site& site : run.sites()) {
+      Backups::Skew(site, skew);
+    }
+    run.RunFor(kNtpWait);
+    run.Must(run.BackUp());
+  }
+  const Backups::Mark mark = run.Change(run.primary());
+  run.Must(run.BackUp());
+  run.Must(run.Restore());
+  EXPECT_EQ(run.ValueAt(run.fresh()), mark.value);
+}
+
 TEST(TakingBackups, AChainGoesOnFromTheOtherSiteAfterASwitchover) {
   Backups run;
   Backups::Keep(run.primary(), 1h);
