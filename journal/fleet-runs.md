@@ -11,6 +11,32 @@ These questions were written before the machines were borrowed. One machine of 3
 The smallest cluster that answers them has 10 machines of 4 cores for the primary's 40 nodes, 20 of 2 cores for DR, and 2 of 4 for clients.
 DR needs 14 machines for a stripe, and spares while one is lost and two are slow. Those 80 cores of servers are close to a tenth of the aim of 700. Earlier runs at a tenth had 120.
 
+### The first answers
+
+One run each, on the same AMD EPYC virtual machines, with a tunnelled network and 2 ms for a round trip inside a site. The median host had 3% of its CPU stolen, and the worst 10 to 20%.
+The load was 200,000 mixed requests a second for 150 s, or 90 s with 410 logs. Each primary node had a million accounts, a million earlier writes and 256 MiB. The link had 40 ms and 200 Mbit/s.
+
+| Milliseconds, unless stated | 05096af | 0772e31 | 0772e31, 410 logs | Aim |
+| --- | ---: | ---: | ---: | ---: |
+| Worst log's lag: p50, p99 | 101, 387 | 83, 280 | 225, 4,538 | p99 200 |
+| Its p99 before any fault | 139 | 118 | 777 | |
+| Write: p50, p99 | 60, 557 | 51, 279 | 410, 4,915 | p99 50 |
+| Worst lag when a DR machine is lost; goes silent | 258; 203 | 226; 142 | 1,367; 1,868 | 250 |
+| When a primary server is killed; a machine goes silent | 721; 1,336 | 610; 1,190 | 2,865; 5,398 | 400; 800 |
+| Server CPU a request, µs: primary + DR | 84 + 40 | 67 + 37 | 90 + 59 | 50 in all |
+| The unpaced fill of 40 million writes, s | 41 | 58 | 45 | |
+
+1. **The gain was not kept:** 1.2 times, against 1.8 on one machine. A primary host received 1.7 KB for each request, of which the client sent 240 bytes. Shared streams do nothing about those bytes.
+2. **Ten logs a node were far worse than on one machine.** The busiest hosts had 7% of their time left.
+3. **No loss of power lost anything.** Clocks were set up to 0.8 s ahead or behind. A DR machine's loss of power cost 131 ms of lag, a primary machine's 1,192, and the whole primary's 6,276, of which it was off for about 3,000.
+   Then both sites lost power a second apart, and were started with the link cut. The primary had all 18.8 million acknowledged writes of that run, and DR all 18.5 million covered ones.
+
+The promoted site took 197,000 requests a second on 38 cores, with a write p50 of 250 ms and a p99 of 4,653. The promotion took 0.9 s.
+
+**A wasted first attempt.** The plan named its own folder for the nodes' data, so that lay on a disk which keeps unsynced writes, and a lost machine was not wiped. The rehearsal on one machine could not show it, and did not look.
+Its run had a lag p99 of 338 ms and 106 µs, and its power cuts proved nothing. The test now asserts where the data is. The rehearsal did catch clients that named different starts, and a check of the flow that counted streams as logs.
+The machines were held for 32 minutes, which is 47 core-hours; 21 of those went on that attempt.
+
 ## A tenth of the size: 0a7ac44 beside a12d0b9
 
 One run each of `testkit/fleet`, on the same 22 virtual machines. [Scale](results-at-scale.md) has the set-up and the table. The median host had no CPU stolen, and the worst 4%.

@@ -30,6 +30,12 @@ void AwaitWatermarks(Deployment& deployment, Site& site, LogId log, Position pos
   }
 }
 
+// A `branch drop` may still have been running when the audits began.
+Task<> AuditUnlessEnded(Site& site, LogId log, bool has_rot) {
+  if (IsBranchLog(log) && site.view().settings.branches.HasEnded(BranchNumberOf(log))) co_return;
+  co_await (has_rot ? ScrubAndAudit(site, log) : AuditStorage(site, log));
+}
+
 }  // namespace
 
 void AwaitSuccess(Deployment& deployment, std::string_view what,
@@ -76,7 +82,7 @@ void AwaitRepaired(Deployment& deployment, Site& site) {
     const Branch* branch = view.settings.branches.Of(log);
     if (branch != nullptr && branch->stage < Branch::Stage::kOpen) continue;
     AwaitSuccess(deployment, "whole stripes and no orphans in " + site.name(),
-                 [&] { return has_rot ? ScrubAndAudit(site, log) : AuditStorage(site, log); });
+                 [&] { return AuditUnlessEnded(site, log, has_rot); });
   }
 }
 

@@ -118,6 +118,21 @@ StoreRig::Written WriteOnFirstFour(RepairRig& rig) {
   return rig.WriteLog({17, 5000}, {ids.begin(), std::next(ids.begin(), 4)});
 }
 
+// An heir's view may not have a new node yet, and so cannot tell which domain that one fills.
+TEST(Margin, NoBlockIsPlacedBesideAHolderThatIsNotKnownYet) {
+  RepairRig rig({3, 2}, 8, {.delay = 10s});
+  Extent extent = rig.Seal(rig.WriteTable(1000));
+  extent.holders[0].node = NodeIdOf("new");
+  rig.catalog.extents.Put(extent);
+  rig.TakeOver();
+  rig.SetDuty(rig.nodes.at(extent.holders[1].node), Duty::kDraining);
+  rig.world.RunFor(3s);
+  EXPECT_EQ(rig.catalog.replaced.size(), 0);
+  // One that never appears is replaced like any that stays away.
+  rig.world.RunFor(30s);
+  EXPECT_EQ(rig.catalog.replaced.size(), 2);
+}
+
 TEST(Margin, AnExtraHolderThatIsGoneTakesNoRoomInItsDomain) {
   RepairRig rig({1, 2}, 5);
   const auto nodes = PutInDomains(rig, "aabba");

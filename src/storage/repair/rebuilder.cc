@@ -109,7 +109,11 @@ Rebuilder::Plan Rebuilder::Place(Ledger::Job job) {
   std::set<NodeId> taken;
   for (size_t index = 0; index < extent.holders.size(); ++index) {
     // The failure domains may have room for only k+m.
-    if (!job.given_up[index]) taken.insert(extent.holders[index].node);
+    if (job.given_up[index]) continue;
+    const NodeId node = extent.holders[index].node;
+    // The directory may be later than the view, which alone says where that holder stands.
+    if (!job.due[index] && cluster_.view().Find(node) == nullptr) return plan;
+    taken.insert(node);
   }
   for (uint32_t index = 0; index < extent.holders.size(); ++index) {
     if (!job.due[index]) continue;
