@@ -43,7 +43,7 @@ class Client:
         payments = ["--txn-percent", plan.txn_percent, "--accounts", accounts,
                     "--first-account", part * accounts] if plan.txn_percent else []
         return self.bench(site, *self.share(at), "--rate", plan.rate, "--burst-ms", plan.burst_ms,
-                          "--record", self.record(load), *payments, *flags)
+                          "--by-node", "--record", self.record(load), *payments, *flags)
 
     def start(self) -> None:
         wait_for(lambda: all(self.host.status(site).get("current") for site in SITES),

@@ -6,6 +6,7 @@ import re
 import ssl
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -28,6 +29,15 @@ def metrics(host: Host) -> dict[str, str]:
 def total(texts: dict[str, str], name: str) -> float:
     return sum(float(value) for text in texts.values()
                for value in re.findall(rf"^{name}\{{.*\}} (\S+)", text, re.M))
+
+
+def counters(texts: dict[str, str]) -> dict[str, float]:
+    """Sums over the nodes, and over every label but the method."""
+    sums: dict[str, float] = defaultdict(float)
+    for name, labels, value in re.findall(r"^(\w+)_total\{(.*)\} (\S+)", "".join(texts.values()),
+                                          re.M):
+        sums[" ".join([name, *re.findall(r'method="(.*?)"', labels)])] += float(value)
+    return {name: value for name, value in sums.items() if value}
 
 
 class Watch:
@@ -54,8 +64,8 @@ class Watch:
         self.machine, self.ticks = machine, ticks
 
     def note_stages(self) -> None:
-        stages = {}
-        for node, text in metrics(self.host).items():
+        stages, texts = {}, metrics(self.host)
+        for node, text in texts.items():
             if not text:
                 continue
             pids = self.host.pids([node])
@@ -64,6 +74,7 @@ class Watch:
                 stages[node] = stages_between(earlier if pids == earlier_pids else "", text)
             self.scraped[node] = pids, text
         self.host.note(f"{self.load}-stages", stages=stages)
+        self.host.note(f"{self.load}-counters", counters=counters(texts))
 
 
 @contextmanager
