@@ -52,7 +52,8 @@ struct ReadNewEntries {
   LogId log{};
   LogPoint after;
   Filter filter;
-  HARBOR_FIELDS(log, after, filter);
+  Reign reign;  // Of `after`. A log of an earlier one is out of date, and gives kRefused.
+  HARBOR_FIELDS(log, after, filter, reign);
 };
 
 // Has the log keep its entries after that point, and no earlier ones. Does nothing if it lacks any.

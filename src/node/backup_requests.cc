@@ -2,6 +2,7 @@
 
 #include "log/format/past_states.h"
 #include "log/owner/past_entries.h"
+#include "mirror/following.h"
 #include "mirror/seeder.h"
 
 namespace harbor {
@@ -15,6 +16,10 @@ constexpr size_t kMostChunks = 64;
 
 std::string HoldName(uint64_t hold) { return fmt::format("backup/{:016x}", hold); }
 
+[[noreturn]] void FailAsBehind() {
+  Fail(Fault::kUnavailable, "it has not come as far as the backup has");
+}
+
 void RequireFollowsOn(const OpenLog& open_log, LogPoint point, const Filter& filter) {
   const DirectoryState& state = open_log.state();
   const Position last = open_log.entries.last();
@@ -24,7 +29,7 @@ void RequireFollowsOn(const OpenLog& open_log, LogPoint point, const Filter& fil
   if (!state.history.Has(std::min(point.position, last), point.term)) {
     Fail(Fault::kNotFound, "it lacks entries that the backup has");
   }
-  if (point.position > last) Fail(Fault::kUnavailable, "it has not come as far as the backup has");
+  if (point.position > last) FailAsBehind();
 }
 
 Task<> HoldForBase(OpenLog& open_log, std::string name) {
@@ -93,6 +98,13 @@ Task<BaseRows> AnswerReadBase(OpenLog& open_log, ReadBase request) {
 
 Task<NewEntries> AnswerReadNewEntries(OpenLog& open_log, ReadNewEntries request) {
   const Position last = open_log.context.unsure.SureThrough(co_await open_log.ConfirmLast());
+  const Reign own = ReignOf(open_log);
+  if (request.reign.Supersedes(own)) {
+    Fail(Fault::kRefused, "the backup has entries from after a promotion that this copy lacks");
+  }
+  // The backup may have come from a cluster that is a term or more ahead of this one.
+  const bool may_lag = own == request.reign && open_log.state().settings.TakesEntries();
+  if (may_lag && request.after.position > open_log.entries.last()) FailAsBehind();
   RequireFollowsOn(open_log, request.after, request.filter);
   const Position next = request.after.position + 1;
   if (next > last) co_return NewEntries{.last = last};

@@ -4,6 +4,8 @@
 
 #include <ranges>
 
+#include "log/format/step_back.h"
+
 namespace harbor {
 namespace {
 
@@ -102,6 +104,7 @@ Task<> ChainCopier::CopyBase(LogId log) {
         co_await writer_.Save();
       }
       chain.began = writer_.round();
+      chain.reign = ReignOf(piece.history.TimesAt(piece.start.position));
       chain.end = {piece.start.position, piece.follows_term};
       chain.end_date_ms = piece.history.TimesAt(chain.end.position).DateOf(piece.start.time_ms);
     } else if (!IsAsItWas(log, chain)) {
@@ -120,7 +123,7 @@ Task<> ChainCopier::Grow(LogId log, RoundId began) {
     Chain chain = chains.at(began);
     if (chain.stage != Stage::kGrowing || chain.end.position >= goal) break;
     const Instant asked_at = Now();
-    auto read = co_await Read(ReadNewEntries{log, chain.end, chain.base.filter});
+    auto read = co_await Read(ReadNewEntries{log, chain.end, chain.base.filter, chain.reign});
     if (read.Is(Fault::kNotFound)) co_return End(log, chain, read.error());
     if (read->chunks.empty()) co_return NoteNothingNew(log, chain, asked_at);
     goal = std::min(goal, read->last);
@@ -134,6 +137,7 @@ Task<> ChainCopier::Grow(LogId log, RoundId began) {
     if (read->term.id != chain.end.term) terms.push_back(read->term);
     chain.end = {last.position, read->term.id};
     chain.end_date_ms = read->term.DateOf(last.time_ms);
+    chain.reign = ReignOf(read->term);
     chain.is_still = false;
     chain.level = std::max(chain.level, read->level);
     writer_.Add(log, std::move(chain), part, std::move(terms));

@@ -73,12 +73,13 @@ struct Chain {
   bool is_still = false;  // Its log was seen to get nothing more, not even a heartbeat.
   uint64_t bytes = 0;
   FormatLevel level{};  // The least that a cluster needs to take it.
+  Reign reign;          // Of its end.
 
   // Whether it gives the log's exact state at any position.
   bool IsWhole() const { return base.next_row.empty() && end.position >= base.ready.position; }
   // When it surely does.
   std::optional<DateSpan> Span() const;
-  HARBOR_FIELDS(began, latest, stage, base, end, end_date_ms, is_still, bytes, level);
+  HARBOR_FIELDS(began, latest, stage, base, end, end_date_ms, is_still, bytes, level, reign);
 };
 
 // A range of a pack, which holds a BasePart or a list of Chunks.

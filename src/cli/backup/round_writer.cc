@@ -1,5 +1,9 @@
 #include "cli/backup/round_writer.h"
 
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
 #include "cli/objects/sha256.h"
 #include "core/runtime/promise.h"
 
@@ -67,7 +71,25 @@ Task<> RoundWriter::SaveAndLook() {
     Fail(Fault::kRefused, "{} holds a backup of other data, from the cluster {}; give another URL",
          store_.url(), news.source->name);
   }
-  co_await Start(scope_, EndRound(std::move(news))).Get();
+  Chains stored = co_await Start(scope_, EndRound(news)).Get();
+  MergeChains(stored, news.chains, round().logs);
+  co_await EndChainsWithoutStart(stored, std::move(news.rounds));
+}
+
+// Otherwise an agent whose store was emptied or unmounted would go on adding to nothing.
+Task<> RoundWriter::EndChainsWithoutStart(const Chains& stored, std::set<RoundId> checked) {
+  for (const auto& chains : std::views::values(stored)) {
+    for (const auto& [began, chain] : chains) {
+      if (chain.stage == Chain::Stage::kEnded || !checked.insert(began).second) continue;
+      const std::string name = ManifestName(began);
+      if (!(co_await Try(store_.Get(name, ObjectRange{0, 1}))).Is(Fault::kNotFound)) continue;
+      spdlog::warn("{} is gone, so the chains that began there end", name);
+      for (auto& [log, own] : chains_) {
+        if (own.contains(began)) own.at(began).stage = Chain::Stage::kEnded;
+      }
+      has_changed_ = true;
+    }
+  }
 }
 
 // It must not be cancelled with its caller, or the next round would link to one that was never

@@ -41,6 +41,7 @@ class RoundWriter {
  private:
   Task<Chains> EndRound(std::optional<BackupContents> news);
   void Learn(const BackupContents& news);
+  Task<> EndChainsWithoutStart(const Chains& stored, std::set<RoundId> checked);
   void SendPack();
   Task<> Upload(uint64_t stamp, std::string name, Bytes pack);
   Task<> Store(BackupManifest manifest);

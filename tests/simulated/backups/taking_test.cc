@@ -104,6 +104,27 @@ TEST(TakingBackups, ShippingGoesOnWhileTheStoreIsDownAndTheChainAfterwards) {
   EXPECT_EQ(run.ValueAt(run.fresh()), marks[2].value);
 }
 
+TEST(TakingBackups, AFollowerWhoseStoreIsEmptiedBeginsAgain) {
+  Backups run;
+  Start(run.commands, run.Follow());
+  run.RunFor(5s);
+  run.store.objects.clear();
+  const std::vector<Position> written = run.WriteToAll();
+  run.RunFor(20s);
+  run.Must(run.Restore());
+  run.ExpectRestored(written);
+}
+
+TEST(TakingBackups, ASiteOfAnEarlierReignEndsNoChain) {
+  Backups run;
+  run.world().fabric().Cut("primary", "dr");
+  run.verbs.Complete("promote", [&] { return run.verbs.Promote(run.dr(), false); });
+  run.Must(run.BackUp());
+  run.Write(50);
+  EXPECT_TRUE(FailedWith(run.Attempt(run.BackUpFrom(run.primary())), Fault::kRefused, "promotion"));
+  EXPECT_EQ(run.ChainsOf(kLog), 1);
+}
+
 TEST(TakingBackups, AForgottenOneFillsNoDiskAndThenGetsANewBase) {
   Backups run;
   const Backups::Mark first = run.Change(run.primary());
