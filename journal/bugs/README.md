@@ -490,3 +490,6 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [`branch drop` believed an etcd that had just been emptied](drop-believes-an-emptied-etcd.md)
 - [A stray cluster's level stopped nodes that had data](stray-cluster-stops-old-nodes.md)
 - [An import failed on keys that expired while it copied them](import-fails-on-a-key-that-expires.md)
+- [A backup succeeded, but its newest writes could not be restored](backup-ends-between-clocks.md)
+- [An agent went on adding to a backup whose folder had been emptied](backup-follows-into-an-emptied-store.md)
+- [A deposed primary's abandoned writes became the latest backup](backup-from-a-deposed-primary.md)
