@@ -24,6 +24,8 @@ constexpr Duration kMostPatience = 64s;
 constexpr Duration kQuickLargeBatch = 1s;
 constexpr Duration kDoorDrainTime = 500ms;
 constexpr Duration kCheckInInterval = 500ms;
+// For a node's many logs, each of which wakes another node of the peer.
+constexpr Duration kRareCheckInInterval = 2s;
 // Ample for the sink to collect what has landed.
 constexpr Duration kCollectTime = 5s;
 // Longer than a takeover. A log that stays away may have lost what the landers' entries follow.
@@ -44,7 +46,7 @@ BatchSender::BatchSender(OpenLog& open_log, const Peer& peer, PeerLink& link,
 Task<> BatchSender::Run(Terms terms) {
   terms_.emplace(std::move(terms));
   in_flight_.emplace(cluster_.network(), link_, terms_->sink, landers_, peer_.bytes_per_second,
-                     bytes_sent_);
+                     bytes_sent_, *open_log_.context.node);
   reader_.emplace(open_log_.context, open_log_.entries);
   window_.Restart();
   confirmed_through_ = 0;
@@ -202,13 +204,17 @@ Task<> BatchSender::CheckInWhileLanding() {
   Position due = 0;
   Position due_next = 0;
   Instant next_at = Now();
+  Instant rest_until{};
   for (Instant well_at = Now();;) {
     co_await SleepUntil(NextTick(kCheckInInterval));
     if (Now() >= next_at) {
       due = std::exchange(due_next, confirmed_through_);
       next_at = Now() + kCollectTime;
     }
+    const bool rests = open_log_.context.node->HasManyLogs() && !sink_is_quiet_;
+    if (rests && landed_ && Now() < rest_until) continue;
     if (std::exchange(landed_, false) || sink_is_quiet_) {
+      rest_until = NextTick(kRareCheckInInterval);
       sink_is_quiet_ = !co_await CheckInAt(terms_->sink.owner, due);
     }
     if (!sink_is_quiet_) well_at = Now();

@@ -13,6 +13,8 @@ constexpr Duration kLongestBurst = 250ms;
 constexpr Duration kStayWithSink = 500ms;
 // Two landers that are both this many times overdue are no better than the sink.
 constexpr int kGiveUpFactor = 4;
+// But if the peer's disks are late, a commit for each of many logs makes them far later.
+constexpr int kGiveUpFactorOfMany = 8;
 // Well below the conversation's patience.
 constexpr Duration kLongestCrossing = 1s;
 // For sending again if the sink moves. A larger batch is read from the log again.
@@ -93,7 +95,8 @@ Task<> BatchesInFlight::LandOrSendOn(FlyingPtr flying, LogId stream) {
   ask(stream);
   const Instant crossed_at = Now() + TimeToCross();
   Instant hedge_at = crossed_at + landers_.Patience();
-  Instant give_up_at = crossed_at + kGiveUpFactor * landers_.Patience();
+  const int factor = node_.HasManyLogs() ? kGiveUpFactorOfMany : kGiveUpFactor;
+  Instant give_up_at = crossed_at + factor * landers_.Patience();
   while (answers.pending() > 0 && !flying->landed) {
     auto answer = co_await answers.Next(std::min(hedge_at, give_up_at));
     if (answer && answer->result.ok()) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "log/directory/node_share.h"
 #include "mirror/landers.h"
 
 namespace harbor {
@@ -19,13 +20,15 @@ class BatchesInFlight {
 
   // Every byte that crosses the link is added to `bytes_sent`.
   BatchesInFlight(Network& network, PeerLink& link, const Location& sink, Landers& landers,
-                  const uint64_t& bytes_per_second, std::shared_ptr<uint64_t> bytes_sent)
+                  const uint64_t& bytes_per_second, std::shared_ptr<uint64_t> bytes_sent,
+                  const NodeShare& node)
       : network_(network),
         link_(link),
         sink_(sink),
         landers_(landers),
         bytes_per_second_(bytes_per_second),
-        bytes_sent_(std::move(bytes_sent)) {}
+        bytes_sent_(std::move(bytes_sent)),
+        node_(node) {}
 
   // The caller has paid the link for one copy. Any further one waits for its own turn.
   void Send(Batch batch, size_t raw_bytes, Credit::Loan large_turn);
@@ -69,6 +72,7 @@ class BatchesInFlight {
   Landers& landers_;
   const uint64_t& bytes_per_second_;  // The peer's limit, or 0.
   const std::shared_ptr<uint64_t> bytes_sent_;
+  const NodeShare& node_;
   std::deque<FlyingPtr> flying_;
   size_t raw_bytes_ = 0;
   Grant grant_;

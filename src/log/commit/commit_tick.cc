@@ -47,6 +47,9 @@ void CommitTick::NoteBatch(size_t bytes) {
   const std::optional<Instant> tick = std::exchange(due_, std::nullopt);
   if (tick && std::exchange(load_->last_tick, tick) == tick) return;
   if (load_->short_batches > 0) --load_->short_batches;
+  // When commits outlast the tick, a node's logs fall due on different ones, yet start together.
+  if (load_->logs_committing > (committing_ ? 1 : 0)) return;
+  if (bytes == 0 && Now() < std::exchange(load_->last_beat, Now()) + shortest_) return;
   // Heartbeats say nothing of clients.
   if (bytes > 0 && stretched() && ++load_->quiet_commits > kMostQuietCommits) {
     load_->quiet_commits = 0;

@@ -24,6 +24,7 @@ class CommitTick {
     int short_batches = 0;  // To go, before the tick may stretch again.
     std::optional<Instant> fetched_at;
     std::optional<Instant> last_tick;  // The batches of one tick count as one.
+    Instant last_beat{};               // So do heartbeats that come together.
     Duration site_ahead{};             // The site's time less this machine's.
     Duration steady_period{};          // Of the last batch, if the next is likely on the next tick.
   };

@@ -172,6 +172,21 @@ TEST_F(Committing, AQuietLogKeepsTheTickOfItsBusyNode) {
   EXPECT_FALSE(logs[0].AnyIsCommitting());
 }
 
+TEST_F(Committing, LogsThatStartTogetherAfterALongCommitKeepTheTick) {
+  const auto load = std::make_shared<CommitTick::Load>();
+  std::deque<CommitTick> logs;
+  RunBatches(logs.emplace_back(1ms, load), 200, 2500us);
+  logs[0].NoteOverlap(/*during_commit=*/true);
+  while (logs.size() < 10) {
+    rig_.world.Run(Pause(logs.emplace_back(1ms, load).Due(1) - Now()));
+  }
+  for (CommitTick& log : logs) {
+    log.NoteBatch(1);
+    log.SetCommitting(true);
+    EXPECT_TRUE(log.stretched());
+  }
+}
+
 TEST_F(Committing, ClientsThatAwaitTheirRepliesSeldomGetALongTick) {
   CommitTick tick(1ms);
   int stretched = 0;

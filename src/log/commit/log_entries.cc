@@ -143,17 +143,37 @@ Task<> LogEntries::StoreAbsorbed() {
     const Instant began = Now();
     co_await Store();
     const bool are_own = directory_.state().settings.TakesWrites();
-    const size_t enough_bytes =
-        are_own ? std::min(kGoodStripeBytes, context_.TailBytes() / 4)
-                : context_.options.all_tails_bytes / 12 / std::max<size_t>(4, context_.node->logs);
+    const size_t enough_bytes = BytesToStore();
     if (!are_own) co_await SleepUntil(began + interval * 3 / 4);
     // Just after a standby's logs have collected.
     const Duration delay = interval / 8;
-    const Instant due = NextTickOfNode(context_.cluster.self(), 4 * interval, began) + delay;
-    while (Now() < due && BytesAfter(stored()) < enough_bytes) {
-      co_await absorbed_.Wait(due);
+    const auto due = [&] {
+      return NextTickOfNode(context_.cluster.self(), IntervalsToStore() * interval, began) + delay;
+    };
+    while (Now() < due() && BytesAfter(stored()) < enough_bytes) {
+      co_await absorbed_.Wait(due());
     }
   }
+}
+
+size_t LogEntries::BytesToStore() const {
+  if (directory_.state().settings.TakesWrites()) {
+    return std::min(kGoodStripeBytes, context_.TailBytes() / 4);
+  }
+  const size_t share =
+      context_.options.all_tails_bytes / 12 / std::max<size_t>(4, context_.node->logs);
+  // A lander has more room for many logs.
+  return context_.node->HasManyLogs() ? std::clamp(kGoodStripeBytes / 2, share, 3 * share) : share;
+}
+
+// Many logs together fill a stream as one busy log does, and a stream's heir reads what it holds.
+// Their heartbeats do not, and would be most of an idle node's work.
+int LogEntries::IntervalsToStore() const {
+  if (!context_.node->HasManyLogs()) return 4;
+  if (last_change_ <= stored()) return 32;
+  const bool fills_stream = directory_.state().settings.TakesWrites() &&
+                            BytesAfter(stored()) * context_.node->logs >= kGoodStripeBytes;
+  return fills_stream ? 2 : 4;
 }
 
 void LogEntries::Forget(Position position) {
@@ -178,7 +198,13 @@ bool LogEntries::SeemsLargeAt(Position position) const {
 
 std::deque<LogEntries::Recent>::const_iterator LogEntries::FindRecent(Position position) const {
   if (recent_.empty() || position < recent_.front().run->first) return recent_.end();
-  return std::ranges::lower_bound(recent_, position, {},
+  // Most searches are for one of the last few, and each step is a miss in the cache.
+  size_t back = 1;
+  while (back < recent_.size() && recent_.end()[-back].run->first > position) {
+    back *= 2;
+  }
+  return std::ranges::lower_bound(recent_.end() - std::min(back, recent_.size()), recent_.end(),
+                                  position, {},
                                   [](const Recent& recent) { return recent.run->last; });
 }
 

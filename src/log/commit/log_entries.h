@@ -85,6 +85,8 @@ class LogEntries {
   void Show(RunPtr run, Frames frames);
   bool MayEvictOldest() const { return !recent_.empty() && recent_.front().run->last <= stored(); }
   Task<> StoreAbsorbed();
+  size_t BytesToStore() const;
+  int IntervalsToStore() const;
   std::deque<Recent>::const_iterator FindRecent(Position position) const;
   LogExtent Locate(Position position) const;
 

@@ -16,6 +16,7 @@ constexpr Duration kPhaseNoise = 100us;
 constexpr Duration kLeastMargin = 8ms;
 // When both streams are late, the disks most likely are. Every log's own commit would add to that.
 constexpr int kPatiencesBeforeOwnStripes = 4;
+constexpr int kPatiencesOfManyLogs = 12;
 
 }  // namespace
 
@@ -142,6 +143,8 @@ Duration StreamSender::Patience() const {
   return round_trip_ + std::max(4 * deviation_, kLeastMargin);
 }
 
-Duration StreamSender::LongPatience() const { return kPatiencesBeforeOwnStripes * Patience(); }
+Duration StreamSender::LongPatience() const {
+  return (has_many_logs_ ? kPatiencesOfManyLogs : kPatiencesBeforeOwnStripes) * Patience();
+}
 
 }  // namespace harbor

@@ -16,6 +16,8 @@ class StreamSender {
 
   StreamSender(Cluster& cluster, Local local) : cluster_(cluster), local_(std::move(local)) {}
 
+  void SetHasManyLogs(bool many) { has_many_logs_ = many; }
+
   // Follows the view. Never ends.
   Task<> Run();
   // What this node's grants should name, first choice first. None while the node is stopping.
@@ -65,6 +67,7 @@ class StreamSender {
   Duration deviation_{};
   const std::shared_ptr<CommitTick::Load> load_ = std::make_shared<CommitTick::Load>();
   uint64_t raw_bytes_ = 0;
+  bool has_many_logs_ = false;
   Signal changed_;
   Scope scope_;
 };

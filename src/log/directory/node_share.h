@@ -16,6 +16,10 @@ class StreamSender;
 
 // What the logs of one node share, so that its memory does not grow with their number.
 struct NodeShare {
+  // So many that what each does by itself would be much of the node's work. See
+  // journal/many-logs.md.
+  bool HasManyLogs() const { return logs >= 5; }
+
   size_t logs = 1;
   std::function<uint64_t()> disk_reserve = [] { return UINT64_MAX; };
   CensusTree* census = nullptr;

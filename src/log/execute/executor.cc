@@ -26,11 +26,11 @@ constexpr Duration kLongestStall = 60s;
 constexpr Duration kStallCheckInterval = 500ms;
 
 // Heartbeats fall on ticks of the clock, so that the holders on every site share their syncs.
-// With a single tick, the burst would delay other logs' writes.
+// A node's logs share one. With a single one, the burst would delay other logs' writes.
 Instant NextHeartbeat(const LogContext& context) {
   constexpr int kTicks = 4;
   const Duration interval = context.options.heartbeat_interval;
-  const Duration phase = interval * (Raw(context.ids.log()) % kTicks) / kTicks;
+  const Duration phase = interval * (Raw(context.cluster.self()) % kTicks) / kTicks;
   // The cluster's clock may reach a tick just after the timer did, which must not beat twice.
   const Duration slack = interval / 100;
   const Duration soon = 1ms * context.cluster.clock().Civil() + slack;

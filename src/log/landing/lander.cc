@@ -10,10 +10,16 @@ namespace {
 
 // Some seconds of a busy log. Beyond that its owner is stuck, and its source should know.
 constexpr size_t kMaxRawBytesOfLog = 16 * kMiB;
+// A quiet log stores seldom, so a lander holds more for many of them than for a few busy ones.
+constexpr size_t kRoomPerLog = 512 * kKiB;
+constexpr size_t kMostRoomFactor = 4;
 // One commit takes all that came during the last, or slow commits would cap the stream's rate.
 constexpr size_t kRecordBytes = 1 * kMiB;
 // A takeover reads them all.
 constexpr size_t kMaxSealedExtents = 8;
+// Less than this part of an extent, such as idle logs' heartbeats, is not worth keeping more for.
+constexpr size_t kFewSealedExtents = 2;
+constexpr size_t kLeftoverDivisor = 128;
 constexpr Duration kRemindTick = 10ms;
 constexpr Duration kTrimInterval = 500ms;
 constexpr Duration kLagCountsFor = 1s;
@@ -113,8 +119,9 @@ std::optional<Error> Lander::WhyNotTake(const NewPiece& batch) {
     held_more_.Notify();
     return Error(Fault::kRefused, "the grant is not open");
   }
-  if (hold_.RawBytesOf(log) > kMaxRawBytesOfLog ||
-      hold_.bytes() + waiting_bytes_ > context.options.all_tails_bytes) {
+  const size_t least = context.options.all_tails_bytes;
+  const size_t room = std::clamp(hold_.logs() * kRoomPerLog, least, kMostRoomFactor * least);
+  if (hold_.RawBytesOf(log) > kMaxRawBytesOfLog || hold_.bytes() + waiting_bytes_ > room) {
     return Error(Fault::kUnavailable, "the logs' owners are not keeping up");
   }
   return std::nullopt;
@@ -238,14 +245,25 @@ Task<> Lander::RemindOwners() {
   }
 }
 
+Position Lander::LastRecordToMove() const {
+  Position last = 0;
+  size_t left = state().segments.size();
+  for (const Segment& segment : state().segments) {
+    if (left <= kFewSealedExtents) break;
+    const size_t little = context.options.extent_bytes / kLeftoverDivisor;
+    if (left-- <= kMaxSealedExtents && hold_.ChunkBytesThrough(segment.last) > little) break;
+    last = segment.last;
+  }
+  return last;
+}
+
 Task<> Lander::KeepTrimmed() {
   while (true) {
     co_await SleepUntil(NextTick(kTrimInterval));
     Position through = 0;
     {
       const auto turn = co_await committing_.Lock();
-      if (state().segments.size() > kMaxSealedExtents) {
-        const Position oldest = state().segments.rbegin()[kMaxSealedExtents].last;
+      if (const Position oldest = LastRecordToMove(); oldest != 0) {
         const std::vector<Piece> pieces = hold_.PiecesThrough(oldest);
         if (!pieces.empty()) hold_.Moved(oldest, co_await Commit(pieces));
       }

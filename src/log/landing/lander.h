@@ -48,6 +48,8 @@ class Lander : public LogStore {
   Task<Position> Commit(const std::vector<Piece>& pieces);
   Task<Collected> AnswerNow(Collect request);
   Task<> RemindOwners();
+  // Pieces through it are committed again, so that their extents can go. 0 if none are.
+  Position LastRecordToMove() const;
   Task<> KeepTrimmed();
 
   LandingHold hold_;

@@ -28,6 +28,7 @@ void LandingHold::Add(Piece piece, Position record) {
   if (piece.grant < log.grant) return;
   bytes_ += MemoryOf(piece);
   log.raw_bytes += RawMemoryOf(piece);
+  if (log.pieces.empty()) ++logs_with_pieces_;
   log.pieces.push_back({std::move(piece), record});
 }
 
@@ -61,7 +62,7 @@ void LandingHold::Free(LogId log, GrantId grant, Position stored, Instant now) {
 }
 
 void LandingHold::FreeThrough(OfLog& log, GrantId grant, Position stored) {
-  std::erase_if(log.pieces, [&](const Held& held) {
+  const size_t freed = std::erase_if(log.pieces, [&](const Held& held) {
     const Piece& piece = held.piece;
     if (std::pair(piece.grant, piece.chunk.last) > std::pair(grant, stored)) {
       return false;
@@ -71,6 +72,7 @@ void LandingHold::FreeThrough(OfLog& log, GrantId grant, Position stored) {
     log.raw_bytes -= RawMemoryOf(piece);
     return true;
   });
+  if (freed > 0 && log.pieces.empty()) --logs_with_pieces_;
 }
 
 Collected LandingHold::Answer(const Collect& request) const {
@@ -133,6 +135,16 @@ std::vector<Piece> LandingHold::PiecesThrough(Position record) const {
     }
   }
   return pieces;
+}
+
+size_t LandingHold::ChunkBytesThrough(Position record) const {
+  size_t bytes = 0;
+  for (const auto& [id, log] : logs_) {
+    for (const Held& held : log.pieces) {
+      if (held.record <= record) bytes += held.piece.chunk.bytes.size();
+    }
+  }
+  return bytes;
 }
 
 void LandingHold::Moved(Position through, Position record) {

@@ -34,10 +34,13 @@ class LandingHold {
   bool idle() const;
 
   size_t bytes() const { return bytes_; }
+  // How many logs have pieces here.
+  size_t logs() const { return logs_with_pieces_; }
   size_t RawBytesOf(LogId log) const;
   std::optional<Position> OldestRecord() const;
   // For committing them again, so that one stuck log does not keep the stream from being trimmed.
   std::vector<Piece> PiecesThrough(Position record) const;
+  size_t ChunkBytesThrough(Position record) const;
   void Moved(Position through, Position record);
 
  private:
@@ -65,6 +68,7 @@ class LandingHold {
   const Epoch context_;
   std::map<LogId, OfLog> logs_;
   size_t bytes_ = 0;
+  size_t logs_with_pieces_ = 0;
 };
 
 }  // namespace harbor

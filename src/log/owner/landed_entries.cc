@@ -153,11 +153,15 @@ bool LandedEntries::NamesOtherStreams() const {
 }
 
 Task<> LandedEntries::RevokeWhenDue() {
-  while (true) {
+  for (std::pair<GrantId, uint64_t> found_fit;;) {
     co_await suspicion_.Wait(NextTick(kGrantRetryInterval));
     if (!grant() || grant().is_own()) continue;
     if (MayLackALander()) Remind();
-    if (MayLand() && !NamesOtherStreams()) continue;
+    const std::pair present(grant().id, context_.cluster.members_version());
+    if (MayLand() && (present == found_fit || !NamesOtherStreams())) {
+      found_fit = present;
+      continue;
+    }
     // This closes it where it can. A revocation would hold the turn until every lander answers.
     if (!co_await CollectAll(Round::kBackground)) continue;
     const auto turn = co_await turn_.Lock();
@@ -203,7 +207,8 @@ Task<> LandedEntries::MakeGrant(NodeId sender, std::vector<LogId> streams) {
 Collect LandedEntries::RequestFor(LogId stream, Round round) {
   const bool live = !grant().is_own() && !revoking_ && MayLand();
   const Duration interval = context_.options.store_interval;
-  const Instant together = NextTickOfNode(context_.cluster.self(), interval, Now() + interval / 8);
+  const Duration period = interval * (context_.node->HasManyLogs() ? 2 : 1);
+  const Instant together = NextTickOfNode(context_.cluster.self(), period, Now() + interval / 8);
   const Duration remind = is_relayed && is_relayed() ? kRelayInterval : together - Now();
   Collect request = requests_.For(stream, live, remind);
   request.linearizable = round == Round::kLinearizable;

@@ -62,6 +62,7 @@ Task<bool> OwnGrant::Land(std::span<const Unpacked> batch) {
     piece.piece.raw_bytes += run->entries.size();
     piece.has_effects = piece.has_effects || HasEffects(run->entries);
   }
+  context_.node->sender->SetHasManyLogs(context_.node->HasManyLogs());
   const Future<bool> landed = context_.node->sender->Send(std::move(piece), open_);
   const bool is_confirmed = co_await landed.Get();
   co_return is_confirmed&& in_use_ == under;

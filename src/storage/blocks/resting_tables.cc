@@ -4,6 +4,7 @@ namespace harbor {
 namespace {
 
 constexpr uint64_t kShortListingBytes = 1 * kGiB;
+constexpr int64_t kTablesCountedPerSecond = 1000;
 
 }  // namespace
 
@@ -65,6 +66,8 @@ bool RestingTables::QuickToList(LogId log) {
 }
 
 uint64_t RestingTables::TableBytes() {
+  if (Now() < count_again_at_) return table_bytes_;
+  count_again_at_ = Now() + 1s * (std::ssize(new_tables_) / kTablesCountedPerSecond);
   uint64_t bytes = 0;
   for (const auto& [log, tally] : tallies_) {
     bytes += tally.bytes;
@@ -72,7 +75,7 @@ uint64_t RestingTables::TableBytes() {
   for (const auto& [id, made] : new_tables_) {
     if (const KnownCopy* copy = FindCopy(logs_, id)) bytes += copy->stored;
   }
-  return bytes;
+  return table_bytes_ = bytes;
 }
 
 }  // namespace harbor

@@ -31,7 +31,7 @@ class RestingTables {
   // Whether the log's tables have been listed since the start.
   bool Counted(LogId log) { return tallies_[log].counted; }
   bool QuickToList(LogId log);
-  // Of all logs, new tables included.
+  // Of all logs, new tables included. With thousands of those, it may be seconds old.
   uint64_t TableBytes();
 
  private:
@@ -47,6 +47,8 @@ class RestingTables {
   Duration rest_after_;
   std::map<LogId, Tally> tallies_;
   std::deque<std::pair<CopyId, Instant>> new_tables_;  // With when each was made.
+  uint64_t table_bytes_ = 0;
+  Instant count_again_at_{};
 };
 
 }  // namespace harbor
