@@ -73,8 +73,13 @@ A ruler began at its node's estimate, which is the middle of one call. A slow ca
 The nodes knew the time well, and threw that away: at a restart, since the `clock` file was good only to 100 ms, and at each change of ruler, since an error holds against one ruler only.
 Now each node also intersects the intervals that all its answers prove, widened by 0.01% of the time between them. It rewrites the file about every 10 s, with no sync. The estimate and its error still order entries, so the model is unchanged.
 
-**Invariant.** A lower bound rises only to what an answer proves, and every ruler begins at its node's. A node whose machine has just booted has wide bounds, so for up to 15 s it leaves the lead to a fellow with far closer ones.
-If there is none, the time falls behind by its quickest answer's way back. A node that never hears of that ruler, and leads later, would undo that step.
+**Invariant.** A lower bound rises only to what an answer proves. Within one steady clock, every ruler begins at the lower of two bounds that are within 16 ms.
+
+At first a node with wide bounds only deferred to a surer fellow, and otherwise began at its lower bound. That seemed safe, since it could only be late. A model that tested it paused the one sure node, set a lock, and woke the node: the lock went 169 to 199 ms early. A step back is a step ahead in waiting.
+Now such a node keeps its error, so its writes wait. After 30 s, if most nodes answer, it begins a new steady clock. The logs then record a [gap](gaps.md), which is the existing way to say that time is unaccounted for.
+
+The 16 ms is a compromise. Virtual machines had round trips of over 2 ms, and a gap at each death of a ruler would give errors around every older deadline.
+What remains is [a step of one message's delay](bugs/returning-ruler-undoes-a-small-step.md). Ordering all rulers in etcd would remove it, and was not built.
 
 ## What is left
 

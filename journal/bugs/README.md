@@ -22,6 +22,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [Only one of two scans on a connection hears of a move (no fix exists)](second-scan-on-a-connection-misses-a-move.md)
 - [`harbor up` with 600 or 1,000 nodes does not come up on 32 cores (partly open)](up-with-a-thousand-nodes.md)
 - [Under overload, expired hashes pile up again (open)](sweep-falls-behind-again.md)
+- [A ruler that returns undoes its successor's small step back (open)](returning-ruler-undoes-a-small-step.md)
 - [A wait in a later packet can confirm before its unawaited write (no fix exists)](wait-in-a-later-packet-misses-its-write.md)
 
 ## 1. Role changes committed on stale checks

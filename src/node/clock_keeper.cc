@@ -38,8 +38,9 @@ constexpr Duration kSmallError = 2ms;
 constexpr int kTriesPerRound = 3;
 // A new ruler costs each log a term, so a node that has lost its parents waits so long for them.
 constexpr Duration kHandover = 5s;
-// How long it leaves the lead to a fellow, which may be too far down the tree to take it.
-constexpr Duration kDeference = 3 * kHandover;
+// A gap costs far more, so one that cannot be the ruler waits this long for any that can.
+constexpr Duration kDeference = 30s;
+constexpr Duration kRememberInterval = 10s;
 
 // The latest steady clock that the site began. Nodes that start together would otherwise each begin
 // one. That would be safe, but every change of clock leaves a gap in the logs.
@@ -52,8 +53,8 @@ struct Founding {
 
 constexpr const char* kFile = "clock";
 constexpr uint8_t kAnchorVersion = 1;
-// How far off a file with no bounds may be. A recalled fix claims this error, so that it gives way.
-constexpr Duration kAnchorSlack = 101ms;
+// A recalled fix claims this error, so that it gives way.
+constexpr Duration kRecalledError = 101ms;
 
 struct Anchor {
   std::string boot;
@@ -69,7 +70,7 @@ struct Anchor {
 
   TimeBounds Bounds() const {
     if (at_us != 0) return {1us * least_us, 1us * most_us, Instant(1us * at_us)};
-    return {1ms * over_monotonic_ms - kAnchorSlack, 1ms * over_monotonic_ms + kAnchorSlack, Now()};
+    return {1ms * over_monotonic_ms, 1ms * (over_monotonic_ms + 1), Now()};
   }
   // A file of an earlier release, which ends sooner, has the same sum as one with 0 there.
   uint32_t Checksum() const {
@@ -117,7 +118,8 @@ ClockKeeper::ClockKeeper(Cluster& cluster, RpcServer& server, std::shared_ptr<Di
 }
 
 void ClockKeeper::Take(const Sample& sample, Basis basis) {
-  if (basis == Basis::kMachine || !clock_.base().IsSameAs(sample.base)) {
+  if (basis == Basis::kMachine || !clock_.base().IsSameAs(sample.base) ||
+      !AreClose(sample.fix, clock_.fix())) {
     remembered_.reset();
     bounds_ = sample.bounds;
   } else {
@@ -226,6 +228,7 @@ Task<bool> ClockKeeper::HeedFounder(MetaStore::Record record) {
   if (last.node == cluster_.self() || last.base.generation != view.settings.generation) {
     co_return false;
   }
+  if (clock_.agreed() && last.base.IsSameAs(clock_.base())) co_return false;
   const bool may_run =
       cluster_.StillRuns(last.node, last.incarnation) || view.LastRevision() < last.base.revision;
   if (!may_run) co_return false;
@@ -259,7 +262,9 @@ Task<> ClockKeeper::Recall() {
     co_return;
   }
   const TimeBounds bounds = anchor.Bounds();
-  Take({.base = anchor.base, .fix = {bounds.least, kAnchorSlack, Now()}, .bounds = bounds},
+  Take({.base = anchor.base,
+        .fix = {bounds.least, kRecalledError + bounds.width(), Now()},
+        .bounds = bounds},
        Basis::kEarlierRun);
   remembered_ = bounds;
 }
@@ -267,7 +272,8 @@ Task<> ClockKeeper::Recall() {
 // The file is of no use after a loss of power, so it is not synced.
 Task<> ClockKeeper::Remember() {
   if (remembered_ && std::chrono::abs(remembered_->least - bounds_.least) < kSmallError / 2 &&
-      remembered_->Doubt(Now()) < bounds_.Doubt(Now()) + kSmallError) {
+      remembered_->width() < bounds_.width() + kSmallError &&
+      bounds_.at < remembered_->at + kRememberInterval) {
     co_return;
   }
   remembered_ = bounds_;
@@ -298,7 +304,8 @@ Task<ClockReading> ClockKeeper::Answer() const {
                          clock_.ruler(),
                          Holder(),
                          least_us,
-                         bounds_.Doubt(Now()) / 1us,
+                         bounds_.width() / 1us,
+                         (Now() - bounds_.at) / 1us,
                          defers_};
 }
 
@@ -317,9 +324,10 @@ Task<ClockKeeper::Sample> ClockKeeper::Ask(NodeId node) {
   const WallMs machine_ms =
       std::clamp(WallNow(), read.machine_ms, read.machine_ms + trip / 1ms + 1);
   const Duration least = 1us * read.least_us - sent.time_since_epoch();
-  const TimeBounds bounds{least - trip - kRounding, least + 1us * read.doubt_us + kRounding, sent};
-  co_return Sample{read.basis,  read.base,           fix,        bounds, machine_ms - LeastSteady(),
-                   read.holder, 1us * read.doubt_us, read.defers};
+  const TimeBounds bounds{least - trip - kRounding, least + 1us * read.width_us + kRounding,
+                          sent - 1us * read.age_us};
+  co_return Sample{read.basis,  read.base,  fix, bounds, machine_ms - LeastSteady(),
+                   read.holder, read.defers};
 }
 
 // Asks the next nodes in id order, as the detector does, so that few connections are added.
@@ -366,10 +374,12 @@ Task<> ClockKeeper::KeepInStep() {
   for (Instant followed_at = Now();;) {
     const bool leads = co_await FollowParent() && !co_await FollowHolder();
     if (!leads) followed_at = Now();
-    const bool is_outdone = leads && !IsRuler() && co_await Sharpen();
-    defers_ = is_outdone && Now() < followed_at + kDeference;
+    defers_ = leads && !bounds_.AreClose();
+    if (defers_) co_await Sharpen();
+    if (defers_ && Now() >= followed_at + kDeference) std::ignore = co_await Try(FoundAgain());
     const bool is_due = Now() >= followed_at + kHandover || clock_.Error() > kSmallError;
-    if (IsRuler() || (leads && is_due && !defers_)) {
+    if (bounds_.AreClose() && (IsRuler() || (leads && is_due && !defers_))) {
+      defers_ = false;
       // It is its own ruler, so it has no error while it stays so.
       const Duration offset = IsRuler() ? clock_.fix().over_monotonic : bounds_.least;
       Take({.base = clock_.base(), .fix = {offset, {}, Now() + 2 * kRound}}, Basis::kAgreement);
@@ -384,30 +394,23 @@ bool ClockKeeper::HasTime(const Sample& sample) const {
          AreClose(sample.fix, clock_.fix());
 }
 
-// A new ruler may set the whole site back by its doubt, and its fellows may have less.
-Task<bool> ClockKeeper::Sharpen() {
-  const Instant give_up = Now() + kHandover;
-  const auto doubts_more_than = [this](Duration doubt) {
-    return bounds_.Doubt(Now()) > 2 * (doubt + kSmallError);
-  };
-  std::optional<Sample> surest;
-  for (int tries = 0; tries < kTriesPerRound && doubts_more_than(0s) && Now() < give_up;) {
-    Poll poll = co_await AskOthers(kAskedAtStart, /*hurry=*/true);
-    poll.pop_back();
-    for (const Sample& sample : poll) {
-      if (!HasTime(sample)) continue;
-      bounds_.Hear(sample.bounds);
-      if (!surest || sample.doubt <= surest->doubt) surest = sample;
-    }
-    if (poll.empty()) {
-      co_await Sleep(kRetry);
-    } else {
-      ++tries;
-    }
+// A fellow may answer quickly, or know of a ruler.
+Task<> ClockKeeper::Sharpen() {
+  Poll poll = co_await AskOthers(kAskedAtStart);
+  poll.pop_back();
+  for (const Sample& sample : poll) {
+    if (!HasTime(sample)) continue;
+    bounds_.Hear(sample.bounds);
+    if (!sample.defers && sample.holder != NodeId{} && sample.bounds.at >= bounds_.at)
+      holder_ = sample.holder;
   }
-  if (!surest || !doubts_more_than(surest->doubt)) co_return false;
-  holder_ = surest->holder;
-  co_return true;
+}
+
+// A guess would not do: a node that knows better may return, and put the time ahead.
+Task<> ClockKeeper::FoundAgain() {
+  if (!IsMajority(co_await AskOthers(kAskedAtBoot)) || bounds_.AreClose()) co_return;
+  spdlog::warn("no node that answers is sure of the site's time, so a new steady clock begins");
+  co_await Found();
 }
 
 Task<bool> ClockKeeper::FollowParent() {
@@ -435,7 +438,8 @@ NodeId ClockKeeper::Holder() const {
 Task<bool> ClockKeeper::FollowHolder() {
   const NodeId holder = Holder();
   const Member* member = cluster_.view().Find(holder);
-  if (IsRuler() || member == nullptr || !member->Alive() || cluster_.Slow(holder)) co_return false;
+  if (IsRuler() || member == nullptr || !member->Alive()) co_return false;
+  if (cluster_.Slow(holder) && bounds_.AreClose()) co_return false;
   co_return co_await Follow(holder) && Holder() == holder;
 }
 
@@ -443,6 +447,10 @@ Task<bool> ClockKeeper::FollowHolder() {
 Task<bool> ClockKeeper::Follow(NodeId node) {
   for (int tries = 0; tries < kTriesPerRound; ++tries) {
     Result<Sample> sample = co_await Try(Ask(node));
+    if (sample.ok() && sample->basis == Basis::kAgreement &&
+        !sample->base.IsSameAs(clock_.base()) && clock_.base().IsBefore(sample->base)) {
+      Take(*sample, Basis::kAgreement);
+    }
     if (!sample.ok() || !HasTime(*sample) || sample->defers) co_return tries > 0;
     bounds_.Hear(sample->bounds);
     const Duration apart =

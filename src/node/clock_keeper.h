@@ -17,13 +17,14 @@ struct ClockReading {
   int64_t error_us = 0;
   WallMs machine_ms = 0;
   RulerId ruler{};
-  NodeId holder{};       // The node whose own clock the ruler is, as far as this one knows.
-  int64_t least_us = 0;  // The steady time by its bounds, and their doubt.
-  int64_t doubt_us = 0;
-  bool defers =
-      false;  // It has no ruler, and leaves the lead to a node that knows the time better.
-  HARBOR_FIELDS(basis, base, steady_us, error_us, machine_ms, ruler, holder, least_us, doubt_us,
-                defers);
+  NodeId holder{};  // The node whose own clock the ruler is, as far as this one knows.
+  // Its TimeBounds: the least steady time, their width, and how long ago a ruler vouched for them.
+  int64_t least_us = 0;
+  int64_t width_us = 0;
+  int64_t age_us = 0;
+  bool defers = false;  // It has no ruler, and knows the time too poorly to be one.
+  HARBOR_FIELDS(basis, base, steady_us, error_us, machine_ms, ruler, holder, least_us, width_us,
+                age_us, defers);
 };
 
 struct ReadClock {
@@ -37,8 +38,9 @@ struct ReadClock {
 // records it in etcd. Most members must answer for that, since silent ones may be running.
 //
 // From then on one node's clock is the site's ruler. The first member reads it, or makes its own
-// the ruler if it cannot, and the time reaches the others down a tree. A new ruler begins by its
-// node's TimeBounds. Machines' wall clocks change the date, and never steady time.
+// the ruler if it cannot, and the time reaches the others down a tree. Only a node with close
+// TimeBounds may do so. If there is none, a new steady clock begins, and so the logs record a gap.
+// Machines' wall clocks change the date, and never steady time.
 class ClockKeeper {
  public:
   // `boot` names this run of the machine's monotonic clock.
@@ -53,7 +55,6 @@ class ClockKeeper {
     TimeBounds bounds{fix.over_monotonic, fix.over_monotonic, Now()};
     int64_t machine_ms = 0;  // Less this node's LeastSteady.
     NodeId holder{};
-    Duration doubt{};  // That node's own.
     bool defers = false;
   };
   // This node's own comes last.
@@ -78,8 +79,8 @@ class ClockKeeper {
   Task<bool> HeedFounder(MetaStore::Record record);
   void CheckAgainst(Poll poll);
   Task<> KeepInStep();
-  // Yields whether a fellow still knows the time far better.
-  Task<bool> Sharpen();
+  Task<> Sharpen();
+  Task<> FoundAgain();
   bool HasTime(const Sample& sample) const;
   // Yields whether this node leads.
   Task<bool> FollowParent();

@@ -1,5 +1,6 @@
 // Slow answers about the time, which must move neither the site's time nor a deadline.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "testkit/simulator/clocks_fixture.h"
@@ -34,6 +35,19 @@ class SlowTime : public Clocks {
                            (is_answer ? message.to : message.from).name.starts_with(askers);
       return Fate{.delay = is_slow ? std::max<Duration>(stall_ends - world().elapsed(), late) : 0s};
     };
+  }
+
+  void BootTheOthersAndPauseTheRuler(Duration late) {
+    MakeTheFirstTheRuler();
+    for (Node& node : primary().nodes()) {
+      if (&node != &first()) Stop(node, /*new_boot=*/true);
+    }
+    Delay("primary", late);
+    primary().BootStopped();
+    RunFor(10s);
+    first().machine.Pause();
+    RunFor(1s);
+    intercept = nullptr;
   }
 
   // By how much the site's time has moved once answers are quick again.
@@ -153,7 +167,36 @@ TEST_P(SlowClockCalls, DoNotPutAStandbyAheadOfItsSource) {
   }
 }
 
+// The others have booted, and have had only slow answers. Any time that they chose would be undone.
+TEST_P(SlowClockCalls, ExpireNoKeyEarlyWhenTheOnlyNodeThatIsSureOfTheTimePauses) {
+  for (const Duration pause : {10s, 60s}) {
+    SlowTime time(GetParam());
+    Site& site = time.primary();
+    time.BootTheOthersAndPauseTheRuler(200ms);
+    time.RunFor(pause);
+
+    time.Do(site, true,
+            [&](Transaction& data) { EXPECT_EQ(data.time().gaps.count(), pause > 30s ? 1 : 0); });
+    const Duration due = time.world().elapsed() + 20s;
+    time.SetFor(site, "lock", 20s);
+    time.first().machine.Resume();
+    time.RunFor(due - 20ms - time.world().elapsed());
+    EXPECT_TRUE(time.Has(site, "lock")) << pause / 1s;
+    time.RunFor(1s);
+    EXPECT_FALSE(time.Has(site, "lock"));
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(, SlowClockCalls, testing::Values(SlowLeg::kQuestion, SlowLeg::kAnswer));
+
+TEST(OpenBug, ARulerThatReturnsUndoesItsSuccessorsSmallStepBack) {
+  SlowTime time(SlowLeg::kAnswer);
+  time.BootTheOthersAndPauseTheRuler(12ms);
+  time.RunFor(10s);
+  const int64_t shift_ms = time.ShiftMs([&] { time.first().machine.Resume(); });
+  EXPECT_LE(shift_ms, 16);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(shift_ms, 0), "shift_ms");
+}
 
 TEST(SteadyClock, OfAStandbyThatRunsFastDoesNotGainOnItsSource) {
   SlowTime time(SlowLeg::kQuestion, Topology::kPair);
