@@ -2,6 +2,8 @@
 
 // What the cluster does about slow nodes. Each node's HealthWatch decides whether it is one.
 
+#include <algorithm>
+
 #include "cluster/members/view.h"
 
 namespace harbor {
@@ -24,9 +26,13 @@ class FitOwners {
   bool MayKeep(const Member& member) const {
     return member.TakesWork() && !(member.slow && picky_);
   }
+  // Whether another node on its host is down, stopping or shunned, so that it may well be next.
+  // That is said of less than a third of the nodes, or else of none.
+  bool IsSuspect(NodeId node) const { return std::ranges::binary_search(suspects_, node); }
 
  private:
   std::vector<NodeId> nodes_;
+  std::vector<NodeId> suspects_;
   bool picky_ = false;
 };
 

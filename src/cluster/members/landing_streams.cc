@@ -72,6 +72,7 @@ std::vector<Move> PlanOwners(const View& view, const FitOwners& fit,
   if (moves.empty() || fit.nodes().empty()) return {};
   struct Candidate {
     NodeId node;
+    bool is_suspect;
     size_t* in_domain;
     size_t* on_machine;
     size_t on_node;
@@ -80,11 +81,11 @@ std::vector<Move> PlanOwners(const View& view, const FitOwners& fit,
   // Logs go to the lowest ids first, so streams go to the highest.
   for (const NodeId node : fit.nodes() | std::views::reverse) {
     const Member& member = *view.Find(node);
-    candidates.push_back(
-        {node, &in_domain[member.domain], &on_machine[MachineOf(member)], on_node[node]});
+    candidates.push_back({node, fit.IsSuspect(node), &in_domain[member.domain],
+                          &on_machine[MachineOf(member)], on_node[node]});
   }
   const auto rank = [](const Candidate& one) {
-    return std::tuple(*one.in_domain, *one.on_machine, one.on_node);
+    return std::tuple(one.is_suspect, *one.in_domain, *one.on_machine, one.on_node);
   };
   for (Move& move : moves) {
     Candidate& best = *std::ranges::min_element(candidates, {}, rank);

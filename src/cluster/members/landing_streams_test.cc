@@ -57,6 +57,23 @@ TEST_F(LandingStreams, FollowNodesAndNotLogs) {
   EXPECT_EQ(ExistingStreams(view_).size(), 2);
 }
 
+// The machine that loses a stream then has the fewest, which must not draw it back.
+TEST_F(LandingStreams, LeaveTheMachineOfAShunnedNode) {
+  Start(64, 64);
+  for (size_t i = 0; i < 64; ++i) {
+    Member& member = view_.members.at(Node(i));
+    member.domain = fmt::format("host{}", i % 4);
+    member.address = fmt::format("{}:{}", member.domain, i);
+  }
+  for (const LogId stream : ExistingStreams(view_)) {
+    Member& lander = view_.members.at(view_.OwnerOf(stream).node);
+    lander.slow = true;
+    CarryOut();
+    EXPECT_NE(view_.Find(view_.OwnerOf(stream).node)->domain, lander.domain);
+    lander.slow = false;
+  }
+}
+
 TEST_F(LandingStreams, NoneIsNamedBeforeItExists) {
   view_.settings.logs = 8;
   EXPECT_TRUE(StreamsOfNode(view_, Node(0)).empty());

@@ -14,9 +14,11 @@ constexpr Duration kStandInTurn = 5s;
 // The fit nodes, by how many logs they have.
 class Loads {
  public:
+  explicit Loads(const FitOwners& fit) : fit_(fit) {}
+
   void Add(NodeId node, size_t logs) {
     by_id_.emplace(logs, node);
-    by_ring_.emplace(logs, RingPlace(node), node);
+    by_ring_.emplace(logs, fit_.IsSuspect(node), RingPlace(node), node);
   }
 
   bool AreUneven() const { return by_id_.rbegin()->first >= by_id_.begin()->first + 2; }
@@ -24,10 +26,11 @@ class Loads {
   // Of the lightest, the one that follows the last owner on the ring holds the log's open extent,
   // and has connections to its other holders. The choice also stays put while other nodes die.
   NodeId GiveToLightest(NodeId last_owner) {
-    const size_t least = by_id_.begin()->first;
-    auto next = by_ring_.lower_bound({least, RingPlace(last_owner), NodeId{}});
-    if (next == by_ring_.end() || std::get<0>(*next) != least) next = by_ring_.begin();
-    const NodeId node = std::get<NodeId>(*next);
+    const auto [least, is_suspect, place, first] = *by_ring_.begin();
+    const auto next = by_ring_.lower_bound({least, is_suspect, RingPlace(last_owner), NodeId{}});
+    const bool is_as_good = next != by_ring_.end() && std::get<0>(*next) == least &&
+                            std::get<bool>(*next) == is_suspect;
+    const NodeId node = is_as_good ? std::get<NodeId>(*next) : first;
     Change(node, least, least + 1);
     return node;
   }
@@ -41,12 +44,14 @@ class Loads {
  private:
   void Change(NodeId node, size_t from, size_t to) {
     by_id_.erase({from, node});
-    by_ring_.erase({from, RingPlace(node), node});
+    by_ring_.erase({from, fit_.IsSuspect(node), RingPlace(node), node});
     Add(node, to);
   }
 
+  const FitOwners& fit_;
   std::set<std::pair<size_t, NodeId>> by_id_;
-  std::set<std::tuple<size_t, uint64_t, NodeId>> by_ring_;
+  std::set<std::tuple<size_t, bool, uint64_t, NodeId>>
+      by_ring_;  // Suspects come last among equals.
 };
 
 std::optional<size_t> PlaceOf(const std::vector<NodeId>& nodes, NodeId node) {
@@ -82,7 +87,7 @@ std::vector<Move> PlanMovesFrom(LogId first, const View& view, bool balance) {
   const auto [least, most] = std::ranges::minmax_element(owned, {}, &std::vector<LogId>::size);
   if (moves.empty() && (!balance || most->size() < least->size() + 2)) return {};
 
-  Loads loads;
+  Loads loads(fit);
   for (size_t place = 0; place < nodes.size(); ++place) {
     loads.Add(nodes[place], owned[place].size());
   }

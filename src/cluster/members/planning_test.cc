@@ -70,6 +70,25 @@ TEST_F(Planning, ANodeThatWarmsUpKeepsItsLogsAndGetsNoMore) {
   EXPECT_EQ(LogsOf("a"), 6);
 }
 
+TEST_F(Planning, PassesOverTheNeighboursOfANodeInTrouble) {
+  view_.members.clear();
+  view_.settings.logs = 160;
+  for (int node = 0; node < 16; ++node) {
+    Join(std::to_string(node));
+    member(std::to_string(node)).address = fmt::format("host{}:{}", node % 4, node);
+  }
+  for (const bool is_slow : {true, false}) {
+    member("0").slow = false;
+    CarryOut(true);
+    member("0").up = member("0").slow = is_slow;
+    const std::vector<Move> moves = CarryOut(false);
+    EXPECT_EQ(moves.size(), 10);
+    for (const Move& move : moves) {
+      EXPECT_FALSE(view_.Find(move.to)->address.starts_with("host0:"));
+    }
+  }
+}
+
 TEST_F(Planning, SpreadsNewLogsEvenly) {
   EXPECT_EQ(CarryOut(false).size(), 12);
   EXPECT_EQ(LogsOf("a"), 4);
