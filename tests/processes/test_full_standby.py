@@ -48,13 +48,6 @@ def test_a_reseed_frees_a_standby_whose_deletes_are_behind_a_value(start_pair):
     pair.assert_holds("dr", {"new": b"value", keys[0]: None, keys[-1]: None})
 
 
-class StaysFull(Exception):
-    pass
-
-
-# Lenient, since it takes entries that arrive faster than they are compacted.
-@pytest.mark.xfail(strict=False, raises=StaysFull,
-                   reason="catching up takes the room that the standby needs to compact")
 def test_a_standby_with_room_for_the_live_data_catches_up_on_overwrites(start_pair):
     settings = {"primary:storage.disk_limit": "75MiB", "primary:storage.disk_reserve": "8MiB",
                 "storage.flush_size": "1MiB", "log.retention": "1s"}
@@ -70,13 +63,6 @@ def test_a_standby_with_room_for_the_live_data_catches_up_on_overwrites(start_pa
                          for _ in range(50)])
     client.call("SET", "last", "value")
     pair.start(*nodes)
-    if client.call("HARBOR.WAIT", "last", "primary", 15_000):
-        return
-
-    pair.stop(*nodes)
-    config = pair.dir / "primary.toml"
-    config.write_text(config.read_text().replace('disk_limit = "75MiB"', 'disk_limit = "1GiB"'))
-    pair.start(*nodes)
-    wait_until(lambda: client.call("HARBOR.WAIT", "last", "primary", 1000), "room", timeout=120)
+    wait_until(lambda: client.call("HARBOR.WAIT", "last", "primary", 1000), "it catches up",
+               timeout=240)
     pair.assert_holds("primary", {"last": b"value"})
-    raise StaysFull("it caught up only with more space")

@@ -13,6 +13,8 @@ constexpr Duration kGatherTime = 50ms;
 constexpr Duration kRoomCheckInterval = 5ms;
 constexpr Duration kShortWaitForRoom = 500ms;
 constexpr Duration kLongWaitForRoom = 5s;
+// A second's entries may be this part of the room on the disk. Each is stored several times.
+constexpr uint64_t kSecondsOfRoom = 4;
 
 // Tables are written this many times faster than entries come, which leaves room for compaction.
 constexpr uint64_t kTablePaceFactor = 8;
@@ -167,8 +169,21 @@ Task<> Applier::CatchUpTo(uint64_t bytes, std::function<void()> if_closed) {
   }
 }
 
+// A backlog could take the whole reserve before all nodes had heard that the disks are full, and
+// then no compaction would fit. So entries slow down as the room goes.
+uint64_t Applier::FillingLimit() const {
+  const NodeShare& node = *context_.node;
+  const uint64_t reserve = node.disk_reserve();
+  const uint64_t room = std::max(node.disk_free(), reserve) - reserve / 2;
+  // A busy log has more than an equal share, as of the node's memory.
+  const size_t busy_logs = context_.options.all_tails_bytes / (context_.TailBytes() + 1) + 1;
+  return room / kSecondsOfRoom / std::min(node.logs, busy_logs);
+}
+
 Task<> Applier::AwaitSmallBacklog() {
+  filling_.Charge(Now(), entries_.bytes_to_flush() - bytes_charged_, FillingLimit());
   co_await CatchUpTo(kMaxUnappliedBytes);
+  if (filling_.next() > Now()) co_await SleepUntil(filling_.next());
   // A state that cannot be read is a reason to refuse entries, and not to keep them waiting.
   while (IsFarBehind() && problem_.empty()) {
     co_await progressed_.Wait();

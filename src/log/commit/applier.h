@@ -71,6 +71,7 @@ class Applier {
   Task<> CloseOnceStuck();
   uint64_t TablePace(Priority priority) const;
   uint64_t IntakeLimit() const { return engine_ ? engine_->intake_limit() : 0; }
+  uint64_t FillingLimit() const;
   bool HasPatchesPiledUp() const;
   Position Next() const;
   // Runs a call into the engine so that it ends if the engine is closed.
@@ -89,6 +90,8 @@ class Applier {
   // The time that a commit itself took counts towards its cost, and a large one does not stop the
   // log.
   Pace intake_{50ms, 250ms};
+  // A source waits twice this long for a receipt.
+  Pace filling_{50ms, 1s};
   uint64_t bytes_charged_ = 0;
   Instant room_awaited_until_;
   Position wanted_ = 0;  // Someone is waiting for this to be applied.
