@@ -360,20 +360,27 @@ class Rows:
                 yield from ((f"{part}: {what}", figure) for what, figure in figures)
 
     def overload(self) -> Figures:
+        def top_rate(in_flight: int) -> int:
+            return int(pair.load(seconds, "--pipeline", in_flight)["acknowledged_per_second"])
+
         seconds = min(self.options.seconds, 20)
         with self.pair(20, 40, 0, fill=False) as pair, pair.robbed(self.options.steal):
             before = pair.upsets()
-            peak = max(pair.load(seconds, "--pipeline", in_flight)["acknowledged_per_second"]
-                       for in_flight in IN_FLIGHT)
+            peak, in_flight = max((top_rate(depth), depth) for depth in IN_FLIGHT)
             # The backlog must press on the servers, and not wait in the client.
             run = replace(pair, rate=2 * peak).load(seconds, "--connections", 4,
                                                     "--pipeline", 1_000_000)
             yield "the peak, writes a second", peak
             yield "done at twice that, % of it", run["acknowledged_per_second"] / peak * 100
+            # The first peak is that of empty sites, which have little to compact.
+            later_peak = top_rate(in_flight)
+            yield "the peak just afterwards", later_peak
+            yield "done, % of that", run["acknowledged_per_second"] / later_peak * 100
             yield from ((what, count - before[what]) for what, count in pair.upsets().items())
             yield "unknown outcomes", run["unknown"]
             yield "the clients' errors", json.dumps(run["error_examples"])
             yield "worst log's lag, max ms", run["worst_lag_ms"]["max"]
+            yield "the same until the clients' backlog is done", worst_lag(run, 0, None)
             yield "stages", describe_worst(run["stages"])
 
     def cpu(self) -> Figures:
