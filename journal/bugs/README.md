@@ -494,3 +494,5 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A backup succeeded, but its newest writes could not be restored](backup-ends-between-clocks.md)
 - [An agent went on adding to a backup whose folder had been emptied](backup-follows-into-an-emptied-store.md)
 - [A deposed primary's abandoned writes became the latest backup](backup-from-a-deposed-primary.md)
+- [An export from a standby with a lagging log was no one moment](export-of-a-lagging-standby-is-torn.md)
+- [An import could show the source's password](import-shows-a-password.md)

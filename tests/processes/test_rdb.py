@@ -1,6 +1,9 @@
 """`harbor export`, DUMP and RESTORE, judged by real servers that load what they write."""
 
 import datetime
+import itertools
+import os
+import re
 import time
 
 import pytest
@@ -65,6 +68,23 @@ def test_an_export_of_the_past_has_that_moment(filled, servers, tmp_path):
     filled.run("dr", "export", "--rdb", tmp_path / "past.rdb", "--at", then, "--prefix", "past:")
     values, _ = contents_of(load(servers, "redis", tmp_path / "past.rdb"))
     assert values == {b"past:%d" % i: ("string", b"then") for i in range(20)}
+
+
+def test_a_standby_without_a_present_moment_names_its_last(start_pair, servers, tmp_path):
+    pair = start_pair(dr=14, logs=3, link_rtt_ms=2)
+    client, keys = pair.client("primary"), [b"b", b"c", b"a"]
+    client.pipeline([("SET", key, 0) for key in keys])
+    time.sleep(3)
+    pair.wait_mirrored()
+    pair.run("primary", "peer", "set", "dr", "--rate", "100kB/s")
+    time.sleep(1)
+    client.pipeline([("SET", "{c}backlog", os.urandom(100_000)) for _ in range(200)])
+    for value, key in itertools.product((1, 2), keys):
+        client.call("SET", key, value)
+    export = ["dr", "export", "--rdb", tmp_path / "dump.rdb"]
+    advice = re.search(r"--at \S+Z", pair.run(*export, expect=1).stderr)[0]
+    pair.run(*export, *advice.split())
+    assert call(load(servers, "redis", tmp_path / "dump.rdb"), "MGET", *keys) == [b"0"] * 3
 
 
 def test_an_export_that_fails_leaves_no_file_and_replaces_none(filled, tmp_path):

@@ -169,6 +169,9 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
     if (ready) return handlers_.on_replies(replies_);
     for (size_t i = 0; i < greetings_.size(); ++i) {
       if (!replies_[i].IsError() || greetings_[i][0] == kStayLocal) continue;
+      // A server repeats the arguments of a command that it does not know, a password too.
+      Bytes& text = replies_[i].text;
+      text = text.substr(0, text.find(", with args"));
       Fail(Fault::kRefused, "{} failed: {}", greetings_[i][0], replies_[i].Describe());
     }
     BecomeReady();

@@ -26,6 +26,10 @@ AuditedRun* current_run = nullptr;
 
 std::string WithoutLogin(std::string word) {
   constexpr std::string_view kHidden = "***";
+  constexpr std::string_view kSetting = ",password=";  // As some libraries write an address.
+  if (const size_t found = word.find(kSetting); found != std::string::npos) {
+    word.replace(found + kSetting.size(), std::string::npos, kHidden);
+  }
   const size_t scheme = word.find("://");
   const size_t at = word.rfind('@');
   const size_t query = scheme == std::string::npos ? scheme : word.find('?', scheme);

@@ -16,6 +16,7 @@ TEST(AuditedRun, LeavesOutLoginsAndQueries) {
       {"redis://host:1/0", "redis://host:1/0"},
       {"redis://ann:secret@host", "redis://***@host"},
       {"--from=rediss://:se@cr/et@host", "--from=rediss://***@host"},
+      {"host:1,password=sec@ret", "host:1,password=***"},
       {"ann:secret@host", "***@host"},
       {"--from=ann:secret@host", "--from=***@host"},
       {"s3://bucket/path?key=secret", "s3://bucket/path?***"},

@@ -1,5 +1,6 @@
 #include "cli/operate/frozen_branch.h"
 #include "cli/operate/key_source.h"
+#include "cli/operate/one_moment.h"
 #include "cli/verbs/admin.h"
 #include "cli/verbs/interrupts.h"
 #include "cli/verbs/past_time.h"
@@ -11,6 +12,23 @@ namespace harbor {
 namespace {
 
 constexpr size_t kLogsAtOnce = 16;
+
+// An earlier moment lacks writes that the site has confirmed, so only the operator may choose it.
+Task<PastMoment> ChooseMoment(Site& site, PastTime time) {
+  constexpr int kTries = 2;
+  for (int i = 0; i < kTries; ++i) {
+    const PastMoment moment = co_await FindPastMoment(site, time);
+    if (moment.is_one_moment) co_return moment;
+  }
+  const std::vector<LogDescription> logs = co_await site.DescribeLogs();
+  const Moment last = co_await FindOneMoment(site, logs, 0);
+  // A time can be read only if every log has a later entry.
+  constexpr int64_t kMarginMs = 100;
+  Fail(Fault::kRefused,
+       "some logs of {} lag or get no entries, so they have no present moment in common; wait, or "
+       "promote it, or export the last moment that all have with --at {}",
+       site.name(), Rfc3339Text(last.date_ms - kMarginMs));
+}
 
 class ExportVerb : public Verb {
  public:
@@ -33,15 +51,12 @@ class ExportVerb : public Verb {
                                     : listpacks_ == "old" ? kOld
                                                           : kNew);
     CatchInterrupts();
-    const PastMoment moment = admin.Run(FindPastMoment(admin.site(), time));
+    const PastMoment moment = admin.Run(ChooseMoment(admin.site(), time));
     admin.Run(Write(admin.site(), moment, file));
     file.Finish();
     fmt::print("{} has {} of {} as of {}, in {}.\n", rdb_path_,
                CountText(file.keys(), "key", "keys"), admin.config().name(),
                TimeText(moment.date_ms), SizeText(file.size()));
-    if (!moment.is_one_moment) {
-      fmt::print(stderr, "No entries are arriving, so the file has each log to its own end.\n");
-    }
     return kExitSuccess;
   }
 
