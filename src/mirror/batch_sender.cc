@@ -4,6 +4,7 @@
 
 #include "core/runtime/stages.h"
 #include "core/runtime/ticks.h"
+#include "log/commit/stream_sender.h"
 #include "mirror/admission.h"
 #include "mirror/filtering.h"
 #include "mirror/following.h"
@@ -15,11 +16,12 @@ namespace {
 constexpr uint64_t kFullPatchedBytes = 32 * kMiB;
 constexpr size_t kMaxBatchesInFlight = 256;
 constexpr size_t kSmallBatchBytes = 24 * kKiB;
+// A batch that lands out of its round costs the stream a commit of its own.
+constexpr size_t kSmallLandingBytes = 160 * kKiB;
 // Smaller runs compress much better together.
 constexpr size_t kWellCompressedBytes = 32 * kKiB;
 // With fewer, compressing their batches together would not repay the sink for compressing again.
 constexpr size_t kLeastLogsToBundle = 3;
-constexpr int kTicksPerInterval = 3;
 constexpr Duration kMostPatience = 64s;
 constexpr Duration kQuickLargeBatch = 1s;
 constexpr Duration kDoorDrainTime = 500ms;
@@ -46,7 +48,7 @@ BatchSender::BatchSender(OpenLog& open_log, const Peer& peer, PeerLink& link,
 Task<> BatchSender::Run(Terms terms) {
   terms_.emplace(std::move(terms));
   in_flight_.emplace(cluster_.network(), link_, terms_->sink, landers_, peer_.bytes_per_second,
-                     bytes_sent_, *open_log_.context.node);
+                     bytes_sent_, *open_log_.context.node, cluster_.settings().logs);
   reader_.emplace(open_log_.context, open_log_.entries);
   window_.Restart();
   confirmed_through_ = 0;
@@ -104,14 +106,12 @@ Task<Chunk> BatchSender::NextChunk(Position term_end, size_t& raw_bytes) {
   co_return co_await Blocking(std::move(make));
 }
 
-// A batch costs the sink k+m syncs whatever its size. So all logs ship on the same ticks of the
-// wall clock, which lets the sink's holders share those syncs, and a small batch skips some ticks.
 Task<> BatchSender::GatherBatch(Instant last_sent) {
   const auto gathered = [this] { return open_log_.entries.BytesAfter(terms_->next - 1); };
   if (gathered() >= FullBatchBytes()) co_return;
   if (open_log_.entries.BytesPatchedAfter(terms_->next - 1) >= kFullPatchedBytes) co_return;
   const Duration interval = options_.batch_interval;
-  const Duration tick = interval / kTicksPerInterval;
+  const Duration tick = interval / ShipRounds::kTicksPerInterval;
   // A quiet log of a busy node waits for the others.
   const bool was_idle = Now() >= std::max(last_sent, link_.bundler().last_sent_at()) + 2 * interval;
   // The sink's pace is rounded to the nearest tick.
@@ -119,11 +119,13 @@ Task<> BatchSender::GatherBatch(Instant last_sent) {
   if (Now() < earliest) co_await SleepUntil(earliest);
   if (was_idle || tick == 0s) co_return;
 
-  const Instant latest = link_.NextTick(interval);
-  while (Now() < latest && gathered() < std::min(kSmallBatchBytes, FullBatchBytes())) {
-    co_await open_log_.entries.grew().Wait(latest);
-  }
-  if (const Duration left = latest - Now(); left > 0s) co_await Sleep(left % tick);
+  const StreamSender* sender = open_log_.context.node->sender;
+  const size_t enough =
+      std::min(in_flight_->lands() ? kSmallLandingBytes : kSmallBatchBytes, FullBatchBytes());
+  co_await link_.rounds().Await({.interval = interval,
+                                 .commit_tick = sender ? sender->load()->steady_period : 0s,
+                                 .grew = open_log_.entries.grew(),
+                                 .has_enough = [=] { return gathered() >= enough; }});
 }
 
 Task<> BatchSender::Send() {

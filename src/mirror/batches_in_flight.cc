@@ -8,9 +8,12 @@ constexpr CallOptions kBatchCall{Priority::kCommit, 5min};
 // A log that ships more than this makes good stripes by itself, and a lander could not carry 16.
 // The backlog of a short stall still lands, since a fault is no time to depend on the sink.
 constexpr size_t kMostLandedPerSecond = 1 * kMiB;
+constexpr size_t kLandedBySmallSite = 4 * kMiB;
 constexpr Duration kLongestBurst = 250ms;
 // Each change of way repeats some bytes or costs the sink a collection.
 constexpr Duration kStayWithSink = 500ms;
+// A lander that is no later than this keeps its senders. While any have left, two streams commit.
+constexpr Duration kHiccup = 10ms;
 // Two landers that are both this many times overdue are no better than the sink.
 constexpr int kGiveUpFactor = 4;
 // But if the peer's disks are late, a commit for each of many logs makes them far later.
@@ -31,8 +34,9 @@ Duration OnLink(Duration round_trip, Duration held) {
 void BatchesInFlight::Send(Batch batch, size_t raw_bytes, Credit::Loan large_turn) {
   const Position last = batch.chunk.last;
   const size_t bytes = batch.chunk.bytes.size();
-  paid_until_ = std::clamp(paid_until_, Now(), Now() + kLongestBurst) +
-                Duration(bytes * 1'000'000 / kMostLandedPerSecond);
+  paid_until_ =
+      std::clamp(paid_until_, Now(), Now() + kLongestBurst) +
+      Duration(bytes * 1'000'000 / std::max(kMostLandedPerSecond, kLandedBySmallSite / site_logs_));
   if (bytes > kMaxLandingBytes || raw_bytes > kMiB || paid_until_ > Now() + kLongestBurst) {
     land_from_ = Now() + kStayWithSink;
   }
@@ -96,9 +100,10 @@ Task<> BatchesInFlight::LandOrSendOn(FlyingPtr flying, LogId stream) {
   const Instant crossed_at = Now() + TimeToCross();
   Instant hedge_at = crossed_at + landers_.Patience();
   const int factor = node_.HasManyLogs() ? kGiveUpFactorOfMany : kGiveUpFactor;
+  Instant avoid_at = hedge_at + kHiccup;
   Instant give_up_at = crossed_at + factor * landers_.Patience();
   while (answers.pending() > 0 && !flying->landed) {
-    auto answer = co_await answers.Next(std::min(hedge_at, give_up_at));
+    auto answer = co_await answers.Next(std::min({hedge_at, avoid_at, give_up_at}));
     if (answer && answer->result.ok()) {
       const Duration round_trip = Now() - asked[answer->tag].second;
       landers_.NoteReceipt(round_trip);
@@ -110,8 +115,9 @@ Task<> BatchesInFlight::LandOrSendOn(FlyingPtr flying, LogId stream) {
       // The grant may have been revoked, or may not be open yet at a new lander.
       if (answer->result.Is(Fault::kRefused)) SendToSinkThrough(flying->sent.last);
     } else if (std::exchange(hedge_at, kNever) != kNever) {
-      landers_.NoteLate(stream);
       if (other() && landers_.SpendHedge()) ask(*other());
+    } else if (std::exchange(avoid_at, kNever) != kNever) {
+      landers_.NoteLate(stream);
     } else {
       give_up_at = kNever;
       SendToSinkThrough(flying->sent.last);

@@ -21,14 +21,15 @@ class BatchesInFlight {
   // Every byte that crosses the link is added to `bytes_sent`.
   BatchesInFlight(Network& network, PeerLink& link, const Location& sink, Landers& landers,
                   const uint64_t& bytes_per_second, std::shared_ptr<uint64_t> bytes_sent,
-                  const NodeShare& node)
+                  const NodeShare& node, uint32_t site_logs)
       : network_(network),
         link_(link),
         sink_(sink),
         landers_(landers),
         bytes_per_second_(bytes_per_second),
         bytes_sent_(std::move(bytes_sent)),
-        node_(node) {}
+        node_(node),
+        site_logs_(site_logs) {}
 
   // The caller has paid the link for one copy. Any further one waits for its own turn.
   void Send(Batch batch, size_t raw_bytes, Credit::Loan large_turn);
@@ -38,6 +39,8 @@ class BatchesInFlight {
   size_t size() const { return flying_.size(); }
   size_t raw_bytes() const { return raw_bytes_; }
   const Sent* oldest() const { return flying_.empty() ? nullptr : &flying_.front()->sent; }
+  // Whether the next batch is likely to go to a lander.
+  bool lands() const { return grant_ && Now() >= land_from_; }
   // Whether the sink itself has a batch that it has not answered.
   bool awaits_sink() const { return sink_calls_.size() > 0; }
   // Once `sink` has changed: sends it what the former one has not answered. Throws kNotOwner if
@@ -73,6 +76,7 @@ class BatchesInFlight {
   const uint64_t& bytes_per_second_;  // The peer's limit, or 0.
   const std::shared_ptr<uint64_t> bytes_sent_;
   const NodeShare& node_;
+  const uint32_t site_logs_;
   std::deque<FlyingPtr> flying_;
   size_t raw_bytes_ = 0;
   Grant grant_;

@@ -46,7 +46,7 @@ Task<> Bundler::SendNextTurn() {
   co_await NextTurn();
   last_sent_at_ = Now();
   for (Bundle& bundle : std::exchange(waiting_, {})) {
-    bundle.message.round = Now() >= round_begins_at_ ? round_ : Round{.next_us = round_.tick_us};
+    bundle.message.round = rounds_.Present();
     scope_.Spawn(Deliver(std::move(bundle)));
   }
 }

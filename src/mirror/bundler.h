@@ -2,6 +2,7 @@
 
 #include "core/runtime/rpc.h"
 #include "mirror/messages.h"
+#include "mirror/ship_rounds.h"
 
 namespace harbor {
 
@@ -17,15 +18,10 @@ class Bundler {
     std::shared_ptr<uint64_t> bytes_sent;  // Gets the batch's share of the message.
   };
 
-  explicit Bundler(Network& network) : network_(network) {}
+  Bundler(Network& network, const ShipRounds& rounds) : network_(network), rounds_(rounds) {}
 
   // Sends once the loop has done all else that is due. Yields how long the lander held the batch.
   Future<Duration> Send(const Address& lander, Parcel parcel);
-  // Messages from `begins_at` on belong to this round, and earlier ones announce it.
-  void ExpectRound(Round round, Instant begins_at) {
-    round_ = round;
-    round_begins_at_ = begins_at;
-  }
   Instant last_sent_at() const { return last_sent_at_; }
 
  private:
@@ -42,9 +38,8 @@ class Bundler {
   Task<> Deliver(Bundle bundle);
 
   Network& network_;
+  const ShipRounds& rounds_;
   std::vector<Bundle> waiting_;
-  Round round_;
-  Instant round_begins_at_{};
   Instant last_sent_at_{};
   Scope scope_;
 };

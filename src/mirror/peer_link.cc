@@ -178,15 +178,6 @@ Task<PeerLink::Move> PeerLink::AwaitMove(Peer peer, LogId log, Epoch past) {
   co_return {.answered = found.ok()};
 }
 
-Instant PeerLink::NextTick(Duration interval) {
-  if (Now() < tick_) return tick_;
-  const Duration date = cluster_.clock().FineSteady() + 1ms * cluster_.clock().DateLeadMs();
-  const Instant next = Now() + interval - date % interval;
-  tick_ = next < tick_ + interval / 2 ? next + interval : next;
-  bundler_.ExpectRound(Round::Of(date + (tick_ - Now()) + interval / 2, interval), tick_);
-  return tick_;
-}
-
 void PeerLink::SeekLander(const Peer& peer, LogId stream) {
   if (!std::exchange(landers_[stream].sought, true)) scope_.Spawn(LocateLander(peer, stream));
 }

@@ -87,8 +87,7 @@ class PeerLink {
   KnownLander& LanderOf(LogId stream) { return landers_[stream]; }
   // Looks for a moment whether the stream has another lander, and connects to that.
   void SeekLander(const Peer& peer, LogId stream);
-  // The next multiple of `interval` by the site's date. All logs get the same, though that drifts.
-  Instant NextTick(Duration interval);
+  ShipRounds& rounds() { return rounds_; }
   Bundler& bundler() { return bundler_; }
   // Waits until `bytes` may be sent. Logs get their turns in the order that they ask.
   Task<> Spend(uint64_t bytes_per_second, size_t bytes);
@@ -125,8 +124,8 @@ class PeerLink {
   Credit large_batches_{3, 6};
   std::map<LogId, EarlyProbe> early_probes_;
   std::map<LogId, KnownLander> landers_;
-  Instant tick_{};
-  Bundler bundler_{cluster_.network()};
+  ShipRounds rounds_{cluster_.clock()};
+  Bundler bundler_{cluster_.network(), rounds_};
   Scope scope_;
 };
 

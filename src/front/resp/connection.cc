@@ -26,6 +26,11 @@ bool HasHungUp(Connection::Socket& socket) {
   return poll(&asked, 1, 0) > 0;
 }
 
+bool HasInput(Connection::Socket& socket) {
+  error_code ignored;
+  return socket.available(ignored) > 0;
+}
+
 }  // namespace
 
 Connection::Connection(Node& node, Socket socket, const TlsContext& tls,
@@ -74,30 +79,35 @@ void Connection::Turn() {
     output_ = session_->TakeOutput();
     if (output_.empty() && session_->finished()) return Linger();
     if (!output_.empty()) {
+      if (kept_until_ != Instant{} && !HasInput(socket_)) kept_until_ = {};
       last_written_ = Now();
       Write();
     }
   }
-  if (!reading_ && session_->WantsInput()) RestOrRead();
+  if (!reading_ && session_->WantsInput() && !Rest(drained_)) Read();
 }
 
 // Waking for each of a client's small packets would cost more than running what is in them.
-void Connection::RestOrRead() {
-  const Instant until = pipelines_ ? session_->held_until() : Instant{};
-  if (until > Now()) {
-    if (rest_) return;
-    WakeFor(kRestingBytes);
-    rest_ = Loop::current->At(until, [this, self = shared_from_this()] {
-      if (!closed_) Turn();
-    });
-    return;
+bool Connection::Rest(bool drained) {
+  const HeldInput held = pipelines_ ? session_->held() : HeldInput{};
+  const Instant now = Now();
+  if (drained && held.until <= now && now < held.then_until) kept_until_ = held.then_until;
+  const Instant until = std::max(held.until, kept_until_);
+  if (until <= now) {
+    if (rest_) Loop::current->Cancel(*std::exchange(rest_, std::nullopt));
+    return false;
   }
-  if (rest_) Loop::current->Cancel(*rest_);
-  Read();
-  if (std::exchange(rest_, std::nullopt)) WakeFor(1);
+  if (rest_) return true;
+  WakeFor(kRestingBytes);
+  rest_ = Loop::current->At(until, [this, self = shared_from_this()] {
+    rest_.reset();
+    if (!closed_) Turn();
+  });
+  return true;
 }
 
 void Connection::WakeFor(int bytes) {
+  if (std::exchange(wakes_for_bytes_, bytes) == bytes) return;
   error_code ignored;
   socket_.set_option(asio::socket_base::receive_low_watermark(bytes), ignored);
 }
@@ -111,6 +121,7 @@ void Connection::Read() {
 }
 
 void Connection::AwaitInput() {
+  WakeFor(1);
   stream_.AwaitInput([this, self = shared_from_this()](const error_code& error) {
     error ? Close() : TakeInput();
   });
@@ -122,7 +133,11 @@ void Connection::TakeInput() {
   error_code error;
   const size_t limit = session_ ? std::min(session_->InputRoom(), kMost) : kMost;
   const BytesView input = stream_.Read(limit, error);
-  if (error == asio::error::would_block) return AwaitInput();
+  if (error == asio::error::would_block) {
+    kept_until_ = {};
+    reading_ = !session_ || !Rest(/*drained=*/true);
+    return reading_ ? AwaitInput() : void();
+  }
   reading_ = false;
   if (lingering_since_) return error ? Close() : Read();
   if (error == asio::error::eof) {
@@ -133,10 +148,11 @@ void Connection::TakeInput() {
   if (error) return Close();
   node_.counters.bytes_in += input.size();
   paced_bytes_ += input.size();
-  pipelines_ = !session_->idle();
-  session_->Feed(input);
+  pipelines_ = !session_->idle() || kept_until_ != Instant{};
+  session_->Feed(input, kept_until_);
   // TLS gives one record at a time.
   drained_ = !stream_.has_tls() && input.size() < limit;
+  if (drained_) kept_until_ = {};
   Turn();
   drained_ = false;
 }

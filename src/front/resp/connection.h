@@ -26,7 +26,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
  private:
   void Wake();
   void Turn();
-  void RestOrRead();
+  // Yields whether input is to be left in the socket for now.
+  bool Rest(bool drained);
   void WakeFor(int bytes);
   void Read();
   void AwaitInput();
@@ -51,6 +52,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool drained_ = false;               // The read just now left nothing in the socket.
   bool pipelines_ = false;             // Its last input came while a request was unanswered.
   std::optional<Loop::TimerId> rest_;  // Until it reads again.
+  // The end of a rest that began with a commit. It outlasts the replies only if input came first.
+  Instant kept_until_{};
+  int wakes_for_bytes_ = 1;
   bool closed_ = false;
   bool ever_logged_in_ = false;
 

@@ -43,6 +43,7 @@ RequestList& LogQueue::OpenList(Service service) {
 void LogQueue::Land() {
   while (!flying_.empty() && flying_.front().succeeded() && flying_.front().job->complete()) {
     Accept(flying_.front());
+    flying_charge_ -= flying_.front().charge;
     flying_.pop_front();
   }
   recovering_ = !flying_.empty() && flying_.front().outcome;
@@ -89,6 +90,7 @@ void LogQueue::Recover() {
   }
   waiting_.insert(waiting_.begin(), again.begin(), again.end());
   flying_.clear();
+  flying_charge_ = 0;
   recovering_ = false;
 }
 
@@ -207,7 +209,15 @@ void LogQueue::AbandonBlocked() {
   abandoned_ = true;
 }
 
-void LogQueue::Launch(bool may_pile_up) {
+HeldInput LogQueue::held() const {
+  if (flying_.empty()) return {};
+  const Job& job = *flying_.back().job;
+  if (!flying_.back().work.list->only_writes()) return {job.starts_at};
+  return {job.starts_at, job.starts_at + job.tick};
+}
+
+void LogQueue::Launch(bool may_pile_up, Instant kept_until) {
+  kept_until_ = kept_until;
   if (abandoned_ || (blocked_ && blocked_->asleep())) return;
   while (!waiting_.empty() && !recovering_ && !holding_ &&
          (may_pile_up || reply_bytes() < RequestJob::kFullBytes) && LaunchFirst()) {
@@ -259,8 +269,11 @@ void LogQueue::Send(Work& work) {
     if (reading) confirmation->AskForEntry();
   }
   auto job = std::make_shared<RequestJob>(std::move(plan), node_.jobs, halt_);
+  job->kept_until = kept_until_;
   Flight& flight =
       flying_.emplace_back(Flight{std::move(work), job, reading, std::move(confirmation)});
+  flight.charge = Budget::Account::ChargeFor(flight.work.list->bytes()) + flight.work.prepaid_bytes;
+  flying_charge_ += flight.charge;
   scope_.Spawn(AwaitOutcome(flight, reading ? served_->Read(job) : served_->Submit(job)));
 }
 
@@ -306,12 +319,9 @@ bool LogQueue::UsedInFormerRole() const {
 
 size_t LogQueue::request_bytes() const {
   if (blocked_ && blocked_->asleep()) return 0;
-  size_t bytes = 0;
+  size_t bytes = flying_charge_;
   for (const Work& work : waiting_) {
     bytes += Budget::Account::ChargeFor(work.list->bytes());
-  }
-  for (const Flight& flight : flying_) {
-    bytes += Budget::Account::ChargeFor(flight.work.list->bytes()) + flight.work.prepaid_bytes;
   }
   return bytes;
 }

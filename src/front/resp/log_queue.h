@@ -9,6 +9,12 @@
 
 namespace harbor::resp {
 
+// When a log will next take a client's requests. One that is fed earlier is not answered sooner.
+struct HeldInput {
+  Instant until{};
+  Instant then_until{};  // The time after that. Only if it is likely to send nothing but writes.
+};
+
 // Gives the error for a request whose log is elsewhere.
 using Redirector = std::function<std::string(uint16_t slot, const Address& owner)>;
 
@@ -36,7 +42,8 @@ class LogQueue {
   // Takes in the jobs that have finished.
   void Land();
   // Sends what may be sent. Unless its replies `may_pile_up`, a few that are not taken stop it.
-  void Launch(bool may_pile_up);
+  // For `kept_until`, see Job.
+  void Launch(bool may_pile_up, Instant kept_until = {});
   // Appends the next replies, at most `count`, and returns how many.
   size_t TakeReplies(size_t count, Bytes& out) { return replies_.Take(count, out); }
 
@@ -51,7 +58,7 @@ class LogQueue {
 
   bool idle() const { return waiting_.empty() && flying_.empty(); }
   // As Job::starts_at, of the last job.
-  Instant held_until() const { return flying_.empty() ? Instant{} : flying_.back().job->starts_at; }
+  HeldInput held() const;
   // A write's outcome is unknown. It, and all behind it, will never be answered. That never befalls
   // a confirming user. The same holds once an abandoned request's reply is the next.
   bool broken() const { return broken_ || (abandoned_ && replies_.empty()); }
@@ -88,6 +95,7 @@ class LogQueue {
     bool reading = false;
     std::optional<Confirmation> confirmation;
     std::optional<Result<Position>> outcome;
+    size_t charge = 0;
 
     bool succeeded() const { return outcome && outcome->ok(); }
     bool outcome_unknown() const;
@@ -130,6 +138,8 @@ class LogQueue {
   std::optional<BlockedRequest> blocked_;
   size_t blocked_bytes_ = 0;
   bool abandoned_ = false;
+  size_t flying_charge_ = 0;
+  Instant kept_until_{};
   bool recovering_ = false;
   bool holding_ = false;
   bool broken_ = false;

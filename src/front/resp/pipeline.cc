@@ -78,7 +78,7 @@ void Pipeline::Advance(Bytes& out, size_t out_limit) {
     const bool may_pile_up =
         behind_peer && out.size() + reply_bytes() < out_limit && account_.MayHoldForLong();
     for (auto& [log, queue] : queues_) {
-      queue.Launch(may_pile_up);
+      queue.Launch(may_pile_up, kept_until_);
     }
     Emit(out);
   }

@@ -44,9 +44,11 @@ class Pipeline {
   const Budget::Account& account() const { return account_; }
   bool empty() const { return order_.empty(); }
   // As LogQueue's, if the last request is for a log.
-  Instant held_until() const {
-    return empty() || !order_.back().queue ? Instant{} : order_.back().queue->held_until();
+  HeldInput held() const {
+    return empty() || !order_.back().queue ? HeldInput{} : order_.back().queue->held();
   }
+  // For the jobs from now on. See Job::kept_until.
+  void set_kept_until(Instant time) { kept_until_ = time; }
   // Every request for a log has run, though its reply may be behind a late one.
   bool queues_idle() const;
   // The last request may wait for a key, so nothing more should be added yet.
@@ -92,6 +94,7 @@ class Pipeline {
   std::deque<Stretch> order_;
   LogQueue* blocking_ = nullptr;
   bool input_ended_ = false;
+  Instant kept_until_{};
   Bytes ready_;
   size_t ready_taken_ = 0;
   std::deque<Late> late_;

@@ -59,9 +59,11 @@ Session::~Session() {
   node_.backlog_bytes -= request_bytes_;
 }
 
-void Session::Feed(BytesView bytes) {
+void Session::Feed(BytesView bytes, Instant kept_until) {
   if (client_.quitting || input_ended_) return;
-  if (!parser_.within_request() && !lone_ && pipeline_.empty() && output_.empty()) {
+  pipeline_.set_kept_until(kept_until);
+  const bool came_after_replies = kept_until == Instant{} && pipeline_.empty() && output_.empty();
+  if (came_after_replies && !parser_.within_request() && !lone_) {
     pipeline_.refused_writes().NotePause();
   }
   pipeline_.refused_writes().SetListening(false);

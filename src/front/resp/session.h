@@ -13,7 +13,7 @@ class Session {
   ~Session();
 
   // Follow each of these four with Step.
-  void Feed(BytesView bytes);
+  void Feed(BytesView bytes, Instant kept_until = {});  // See Job::kept_until.
   // No more will be fed. The requests that are complete still run.
   void EndInput() {
     input_ended_ = true;
@@ -39,8 +39,7 @@ class Session {
   bool logged_in() const { return client_.access != Access::kNone; }
   // It has nothing to do until the client sends more.
   bool idle() const { return out_of_input_ && pipeline_.empty() && !lone_; }
-  // No request that is fed before then would be answered sooner for that.
-  Instant held_until() const { return out_of_input_ ? pipeline_.held_until() : Instant{}; }
+  HeldInput held() const { return out_of_input_ ? pipeline_.held() : HeldInput{}; }
   // A command that may wait for ever is running.
   bool blocked() const {
     return lone_running() || pipeline_.has_late_replies() || pipeline_.blocked();

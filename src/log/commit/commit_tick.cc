@@ -18,9 +18,8 @@ constexpr Duration kLongestStretched = 16ms;
 constexpr int kMostQuietCommits = 3;
 constexpr int kShortBatches = 128;
 
-Instant NextSiteTick(Duration period, Duration site_ahead) {
-  const Instant now = Now();
-  return now + period - (now.time_since_epoch() + site_ahead) % period;
+Instant SiteTickAfter(Instant time, Duration period, Duration site_ahead) {
+  return time + period - (time.time_since_epoch() + site_ahead) % period;
 }
 
 }  // namespace
@@ -38,6 +37,12 @@ void CommitTick::SetCommitting(bool committing) {
 void CommitTick::NoteOverlap(bool during_commit) {
   load_->paced_batches = kPacedBatches;
   if (during_commit) load_->quiet_commits = 0;
+}
+
+void CommitTick::NoteKeptJob(Instant kept_until) {
+  NoteOverlap(/*during_commit=*/true);
+  // The site's time may have moved a little since the sender was told.
+  if (!due_) due_ = SiteTickAfter(kept_until - Period() / 4, Period(), load_->site_ahead);
 }
 
 void CommitTick::NoteBatch(size_t bytes) {
@@ -79,7 +84,7 @@ Duration CommitTick::Period() const {
 
 Instant CommitTick::Due(size_t waiting_bytes) {
   if (load_->paced_batches == 0 || shortest_ == 0s) return {};
-  if (!due_) due_ = NextSiteTick(Period(), load_->site_ahead);
+  if (!due_) due_ = SiteTickAfter(Now(), Period(), load_->site_ahead);
   return waiting_bytes < kEnoughBytes ? *due_ : std::min(*due_, last_batch_ + shortest_);
 }
 

@@ -39,6 +39,8 @@ class CommitTick {
 
   // A job has come while another was unanswered, and perhaps in a commit.
   void NoteOverlap(bool during_commit);
+  // The same for one that its sender has kept for a tick, which may just have passed.
+  void NoteKeptJob(Instant kept_until);
   // A job has had to wait for its rows.
   void NoteFetch() { load_->fetched_at = Now(); }
   void NoteBatch(size_t bytes);

@@ -145,6 +145,17 @@ TEST_F(Committing, TicksFallOnTheSitesTimeWheneverTheMachineBooted) {
   EXPECT_LE(tick.Due(1), Now() + 8ms);
 }
 
+TEST_F(Committing, AJobThatItsSenderKeptForATickDoesNotWaitForTheNext) {
+  CommitTick tick(1ms);
+  RunBatches(tick, 200, 2500us);
+  for (Instant due = tick.Due(1), end = due + 100ms; due < end; due += 8ms) {
+    rig_.world.Run(Pause(due + 100us - Now()));
+    tick.NoteKeptJob(due);
+    EXPECT_EQ(tick.Due(1), due);
+    tick.NoteBatch(1);
+  }
+}
+
 TEST_F(Committing, AQuietLogKeepsTheTickOfItsBusyNode) {
   const auto load = std::make_shared<CommitTick::Load>();
   std::deque<CommitTick> logs;

@@ -8,17 +8,20 @@
 namespace harbor {
 
 // The tick on which a message was sent, and the one on which its sender's next is likely. Both are
-// by the sender's site's time, so its fellows name the same ticks. Both are 0 if it keeps none.
+// by the sender's site's time, so its fellows name the same ticks. All is 0 if it keeps none.
 struct Round {
+  static constexpr Duration kUsualSpread = 3ms;
+
   static Round Of(Duration site_time, Duration period) {
     if (period == 0s) return {};
     const Duration tick = site_time - site_time % period;
-    return {tick / 1us, (tick + period) / 1us};
+    return {tick / 1us, (tick + period) / 1us, std::min(period / 3, kUsualSpread) / 1us};
   }
 
   int64_t tick_us = 0;
   int64_t next_us = 0;
-  HARBOR_FIELDS(tick_us, next_us);
+  int64_t spread_us = 0;  // How long after the tick's first message its last may come.
+  HARBOR_FIELDS(tick_us, next_us, spread_us);
 };
 
 // Tells a lander when all messages of a tick have come, so that one commit takes them all. It only
@@ -32,7 +35,7 @@ class Rounds {
     // The senders' time may have begun anew.
     if (round.tick_us <= tick_us_ && now < ends_at_ + kMemory) return;
     tick_us_ = round.tick_us;
-    ends_at_ = now + std::min<Duration>(1us * (round.next_us - round.tick_us) / 3, kLongestWait);
+    ends_at_ = now + std::min<Duration>(1us * round.spread_us, kLongestWait);
   }
 
   // Until when more are worth waiting for. A silent sender is awaited only once.
@@ -42,7 +45,7 @@ class Rounds {
   }
 
  private:
-  static constexpr Duration kLongestWait = 3ms;
+  static constexpr Duration kLongestWait = 10ms;
   static constexpr Duration kMemory = 1s;
 
   std::map<Sender, int64_t> next_us_;

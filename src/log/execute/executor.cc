@@ -89,12 +89,14 @@ Future<Position> Executor::Submit(std::shared_ptr<Job> job) {
   if (!fetcher_.empty() || !waiting_.empty() || tick_.AnyIsCommitting()) {
     tick_.NoteOverlap(tick_.AnyIsCommitting());
   }
+  if (job->kept_until != Instant{}) tick_.NoteKeptJob(job->kept_until);
   JobLine::Waiting waiting{{.job = job}, {}};
   const Future<Position> done = waiting.done.future();
   gate_.Add(std::move(waiting), shares_);
   if (!fetcher_.empty()) tick_.NoteFetch();
   if (tick_.awaits_tick() && waiting_.bytes() < CommitTick::kEnoughBytes) {
     job->starts_at = tick_.Due(0) - tick_.FetchLead();
+    job->tick = tick_.Period();
     input_held_ = true;
   }
   return done;

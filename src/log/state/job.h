@@ -51,6 +51,9 @@ class Job {
   // Set by a log that is unlikely to start the job sooner. Later jobs that it gets by then are as
   // quickly answered as if it got them now.
   Instant starts_at{};
+  Duration tick{};  // Set with that: the same holds again so much later.
+  // Set by a sender that had the job during the last commit, and has kept it until such a moment.
+  Instant kept_until{};
 };
 
 // Has the transaction fetch the job's rows side by side.
