@@ -62,7 +62,7 @@ def new_cluster(rig: Rig) -> Iterator[Cluster]:
         shutil.rmtree(folder)
 
 
-def backup_rates(rig: Rig, data_bytes: int) -> Figures:
+def backup_rates(rig: Rig, data_bytes: int, checks: bool) -> Figures:
     """Of values that do not compress, from the start of the commands to their end."""
     folder, logs = rig.folder / "backup", rig.setup.logs
 
@@ -80,5 +80,6 @@ def backup_rates(rig: Rig, data_bytes: int) -> Figures:
         yield f"{agents} backing up, MB/s", rate(agents, rig.pair.cluster("dr"), "run", "--to")
         with new_cluster(rig) as new:
             yield f"{agents} restoring, MB/s", rate(agents, new, "restore", "--from")
-            new.run("bench", "--check", record, "--acknowledged", "--timeout-seconds", 120)
+            if checks:
+                new.run("bench", "--check", record, "--acknowledged", "--timeout-seconds", 120)
         shutil.rmtree(folder)

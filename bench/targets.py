@@ -290,7 +290,8 @@ class Rows:
 
     def agents(self) -> Figures:
         with self.pair(8, 18, 0, fill=False, logs_a_node=4) as pair:
-            yield from backup_rates(pair.rig, round(self.options.fill * 4e9))
+            yield from backup_rates(pair.rig, round(self.options.fill * 4e9),
+                                    checks=not self.options.no_check)
 
     def stutter(self) -> Figures:
         with self.pair(20, 40, 100_000) as pair:

@@ -17,6 +17,13 @@ struct BaseCursor {
   HARBOR_FIELDS(start, filter, next_row, ready, ready_ms, ready_date_ms);
 };
 
+// What a log's newest chain has. A copy with less is refused, or it would take that chain's place.
+struct BackedUp {
+  Filter filter;
+  Reign reign;
+  HARBOR_FIELDS(filter, reign);
+};
+
 struct BaseRows {
   SeedRows piece;  // Its tally is of its own rows.
   BaseCursor next;
@@ -32,7 +39,8 @@ struct ReadBase {
   uint64_t hold = 0;  // A base that begins makes this hold, unless it has what the base needs.
   BaseCursor from;
   uint32_t bytes = 0;
-  HARBOR_FIELDS(log, hold, from, bytes);
+  std::optional<BackedUp> so_far;
+  HARBOR_FIELDS(log, hold, from, bytes, so_far);
 };
 
 struct NewEntries {
@@ -51,9 +59,8 @@ struct ReadNewEntries {
 
   LogId log{};
   LogPoint after;
-  Filter filter;
-  Reign reign;  // Of `after`. A log of an earlier one is out of date, and gives kRefused.
-  HARBOR_FIELDS(log, after, filter, reign);
+  BackedUp so_far;
+  HARBOR_FIELDS(log, after, so_far);
 };
 
 // Has the log keep its entries after that point, and no earlier ones. Does nothing if it lacks any.

@@ -20,6 +20,15 @@ std::string HoldName(uint64_t hold) { return fmt::format("backup/{:016x}", hold)
   Fail(Fault::kUnavailable, "it has not come as far as the backup has");
 }
 
+void RequireNoLess(const OpenLog& open_log, const BackedUp& so_far) {
+  if (so_far.reign.Supersedes(ReignOf(open_log))) {
+    Fail(Fault::kRefused, "the backup has entries from after a promotion that this copy lacks");
+  }
+  if (!open_log.state().origin.filter.Covers(so_far.filter)) {
+    Fail(Fault::kRefused, "the backup has keys that this copy's filter drops; give another URL");
+  }
+}
+
 void RequireFollowsOn(const OpenLog& open_log, LogPoint point, const Filter& filter) {
   const DirectoryState& state = open_log.state();
   const Position last = open_log.entries.last();
@@ -76,6 +85,7 @@ Task<BaseRows> AnswerReadBase(OpenLog& open_log, ReadBase request) {
   co_await open_log.ConfirmLast();
   const DirectoryState& state = open_log.state();
   const BaseCursor& from = request.from;
+  if (request.so_far) RequireNoLess(open_log, *request.so_far);
   RequireFollowsOn(open_log, from.ready, from.filter);
   if (from.start.position == 0) {
     co_await HoldForBase(open_log, HoldName(request.hold));
@@ -98,14 +108,12 @@ Task<BaseRows> AnswerReadBase(OpenLog& open_log, ReadBase request) {
 
 Task<NewEntries> AnswerReadNewEntries(OpenLog& open_log, ReadNewEntries request) {
   const Position last = open_log.context.unsure.SureThrough(co_await open_log.ConfirmLast());
-  const Reign own = ReignOf(open_log);
-  if (request.reign.Supersedes(own)) {
-    Fail(Fault::kRefused, "the backup has entries from after a promotion that this copy lacks");
-  }
+  RequireNoLess(open_log, request.so_far);
   // The backup may have come from a cluster that is a term or more ahead of this one.
-  const bool may_lag = own == request.reign && open_log.state().settings.TakesEntries();
+  const bool may_lag =
+      ReignOf(open_log) == request.so_far.reign && open_log.state().settings.TakesEntries();
   if (may_lag && request.after.position > open_log.entries.last()) FailAsBehind();
-  RequireFollowsOn(open_log, request.after, request.filter);
+  RequireFollowsOn(open_log, request.after, request.so_far.filter);
   const Position next = request.after.position + 1;
   if (next > last) co_return NewEntries{.last = last};
 

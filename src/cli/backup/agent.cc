@@ -85,11 +85,14 @@ class Agent {
   }
 
   // A moment can be restored only if every log has an entry after it. So this goes on until all
-  // have passed the newest row or entry so far, or stand still.
+  // have passed the newest row or entry so far, or all stand still.
   Task<Result<>> Settle() {
     const auto behind = [this] {
       const auto moves = [this](LogId log) { return Growing(log) && !Growing(log)->is_still; };
-      return copier_.settling().Behind(LogsWhere(moves), has_all_logs_ ? 0s : kHeartbeat);
+      // One that stands still while others move is only late.
+      if (LogsWhere(moves).empty()) return std::vector<LogId>();
+      return copier_.settling().Behind(LogsWhere(std::bind_front(&Agent::Growing, this)),
+                                       has_all_logs_ ? 0s : kHeartbeat);
     };
     Result<> copied = co_await CopyEntries();
     copier_.settling().Begin();

@@ -30,6 +30,11 @@ std::optional<MoveHold> HoldFor(const std::map<RoundId, Chain>& chains) {
   return MoveHold{.after = *after, .backup_ms = reached_ms};
 }
 
+std::optional<BackedUp> SoFar(const std::map<RoundId, Chain>& chains) {
+  if (chains.empty()) return std::nullopt;
+  return BackedUp{chains.rbegin()->second.base.filter, chains.rbegin()->second.reign};
+}
+
 }  // namespace
 
 const Chain* ChainCopier::Newest(LogId log) const {
@@ -90,7 +95,8 @@ Task<> ChainCopier::CopyBase(LogId log) {
   do {
     Chain chain = unfinished();
     const bool begins = chain.end.position == 0;
-    auto read = co_await Read(ReadBase{log, hold_, chain.base, bytes});
+    auto read =
+        co_await Read(ReadBase{log, hold_, chain.base, bytes, SoFar(writer_.chains().at(log))});
     if (!begins && read.Is(Fault::kNotFound)) co_return End(log, chain, read.error());
     SeedRows& piece = read->piece;
     if (begins && piece.history.TimesAt(piece.start.position).founder != writer_.source().founder) {
@@ -123,7 +129,7 @@ Task<> ChainCopier::Grow(LogId log, RoundId began) {
     Chain chain = chains.at(began);
     if (chain.stage != Stage::kGrowing || chain.end.position >= goal) break;
     const Instant asked_at = Now();
-    auto read = co_await Read(ReadNewEntries{log, chain.end, chain.base.filter, chain.reign});
+    auto read = co_await Read(ReadNewEntries{log, chain.end, {chain.base.filter, chain.reign}});
     if (read.Is(Fault::kNotFound)) co_return End(log, chain, read.error());
     if (read->chunks.empty()) co_return NoteNothingNew(log, chain, asked_at);
     goal = std::min(goal, read->last);

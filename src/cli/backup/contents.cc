@@ -9,8 +9,8 @@ namespace {
 constexpr int64_t kTogetherMs = 60'000;
 
 auto ProgressOf(const Chain& chain) {
-  return std::tuple(chain.end.position, chain.base.next_row.empty(), BytesView(chain.base.next_row),
-                    chain.stage, chain.is_still);
+  return std::tuple(chain.reign.Rank(), chain.end.position, chain.base.next_row.empty(),
+                    BytesView(chain.base.next_row), chain.stage, chain.is_still);
 }
 
 // The union of their spans, in order.

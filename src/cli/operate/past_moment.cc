@@ -52,6 +52,7 @@ class MomentSearch {
     const Cuts exact = co_await ForEachOf(
         rough.logs, [&](size_t i) { return Align(rough.logs[i], rough.cuts[i], reference); });
     if (!AreOneMoment(exact.cuts)) FailBetweenClocks(exact.cuts);
+    RequireNoneLeftBehind(exact);
     co_return exact;
   }
 
@@ -67,6 +68,22 @@ class MomentSearch {
       found.cuts.push_back(std::move(*outcomes[i]));
     }
     co_return found;
+  }
+
+  // A promotion may have left a log's last writes behind, at a time that other logs still had.
+  void RequireNoneLeftBehind(const Cuts& found) const {
+    for (size_t i = 0; i < found.cuts.size(); ++i) {
+      const LogCut& cut = found.cuts[i];
+      const auto goes_on = [reign = ReignOf(cut.kept.term)](const LogCut& other) {
+        return ReignOf(other.dropped.term) == reign;
+      };
+      if (!Needs(found.logs[i]) || goes_on(cut) || std::ranges::none_of(found.cuts, goes_on))
+        continue;
+      Fail(Fault::kRefused,
+           "log {} may lack writes from before that time, since a promotion ended it earlier; try "
+           "{} s earlier, or a time after the promotion",
+           Raw(found.logs[i]), (cut.time_ms - cut.kept.time_ms) / 1000 + 2);
+    }
   }
 
   // The middle one of the cuts that lie within one steady time, or of all if none does.

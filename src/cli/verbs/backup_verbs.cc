@@ -58,6 +58,7 @@ class Overview {
       chains_ += chains.size();
       for (const auto& [began, chain] : chains) {
         bytes_ += chain.bytes;
+        is_filtered_ |= !chain.base.filter.prefixes.empty();
       }
       growing_ += !chains.empty() && chains.rbegin()->second.stage == Chain::Stage::kGrowing;
     }
@@ -78,6 +79,7 @@ class Overview {
             {"latest", latest_ms_ ? Json(Rfc3339Text(*latest_ms_)) : Json()},
             {"age_ms", latest_ms_ ? Json(AgeMs()) : Json()},
             {"stopped", has_stopped_},
+            {"filtered", is_filtered_},
             {"logs_awaiting_base", source_.logs - growing_}};
   }
 
@@ -85,6 +87,8 @@ class Overview {
     fmt::print("The backup of {} has {} in {}, and takes {}.\n", source_.name,
                CountText(source_.logs, "log", "logs"), CountText(chains_, "chain", "chains"),
                BytesText(bytes_));
+    if (is_filtered_)
+      fmt::print("Some or all of it is of a filtered copy, and lacks other keys.\n");
     PrintSpans(spans_);
     if (has_stopped_) {
       fmt::print("The logs got no entries after {}, and it has all of theirs.\n",
@@ -106,6 +110,7 @@ class Overview {
   BackupSource source_;
   std::vector<DateSpan> spans_;
   bool has_stopped_;
+  bool is_filtered_ = false;
   std::optional<WallMs> latest_ms_;
   std::string problem_;
   size_t chains_ = 0;

@@ -121,8 +121,68 @@ TEST(TakingBackups, ASiteOfAnEarlierReignEndsNoChain) {
   run.verbs.Complete("promote", [&] { return run.verbs.Promote(run.dr(), false); });
   run.Must(run.BackUp());
   run.Write(50);
-  EXPECT_TRUE(FailedWith(run.Attempt(run.BackUpFrom(run.primary())), Fault::kRefused, "promotion"));
+  const Result<> ended = run.Attempt(run.BackUpFrom(run.primary(), {.new_base_after = 0s}));
+  EXPECT_TRUE(FailedWith(ended, Fault::kRefused, "promotion"));
   EXPECT_EQ(run.ChainsOf(kLog), 1);
+}
+
+TEST(TakingBackups, ASiteWithFewerKeysEndsNoChain) {
+  Plan plan = WithNewSite();
+  plan.sites[1].filter = {{"a"}};
+  Backups run(plan);
+  run.Must(run.BackUp());
+  run.Must(run.BackUpFrom(run.primary()));
+  const Result<> ended = run.Attempt(run.BackUp({.new_base_after = 0s}));
+  EXPECT_TRUE(FailedWith(ended, Fault::kRefused, "filter"));
+  run.Must(run.BackUpFrom(run.primary()));
+  EXPECT_EQ(run.ChainsOf(kLog), 2);
+}
+
+// Keeps the entries of log 0 from DR, which must not let them land.
+void HoldBackOneLog(Backups& run) {
+  run.intercept = [](const Scenario::Message& message) {
+    const bool is_held = message.method == Batch::kMethod && message.reply == nullptr &&
+                         Unpack<Batch>(message.request).route.log == kLog;
+    return Scenario::Fate{.lost = is_held};
+  };
+}
+
+Plan WithoutLanding() {
+  Plan plan = WithNewSite();
+  plan.options.open_log.landing = false;
+  return plan;
+}
+
+TEST(TakingBackups, ARunWaitsForALogThatLags) {
+  Backups run(WithoutLanding());
+  run.Must(run.BackUp());
+  HoldBackOneLog(run);
+  run.RunFor(2s);
+  const Future<> ended = Start(run.commands, run.BackUp());
+  run.RunFor(15s);
+  EXPECT_FALSE(ended.ready());
+  run.intercept = nullptr;
+  EXPECT_TRUE(run.Attempt(ended.Get()).ok());
+}
+
+TEST(TakingBackups, ATimeThatAPromotionLeftOneLogWithoutIsRefusedHereAndInHistory) {
+  Backups run(WithoutLanding());
+  run.Must(run.BackUp());
+  const Backups::Mark whole = run.Change(run.primary());
+  run.RunFor(2s);
+  HoldBackOneLog(run);
+  const Backups::Mark torn = run.Change(run.primary());
+  run.RunFor(3s);
+  run.world().fabric().Cut("primary", "dr");
+  run.verbs.Complete("promote", [&] { return run.verbs.Promote(run.dr(), false); });
+  run.intercept = nullptr;
+  run.Must(run.BackUp());
+  EXPECT_TRUE(FailedWith(run.Read(run.dr(), torn), Fault::kRefused, "promotion"));
+  EXPECT_TRUE(run.Read(run.dr(), {torn.date_ms}, "{a}").ok());
+  ASSERT_TRUE(FailedWith(run.Attempt(run.Restore({{torn.date_ms}})), Fault::kRefused, "promotion"));
+  run.ExpectEntriesOf(run.dr());
+  run.Must(run.Restore({{whole.date_ms}}));
+  EXPECT_EQ(run.ValueAt(run.fresh()), whole.value);
 }
 
 TEST(TakingBackups, AForgottenOneFillsNoDiskAndThenGetsANewBase) {
