@@ -33,6 +33,7 @@ Terms put a date up to 100 ms apart, so cutting each log at its own reading of t
 A pure check then demands that every last kept entry precedes every other log's first dropped one, by one ruler, boot or reign. Safety rests on that check, not on the search.
 
 I first meant to refuse times at which a promotion had left some logs shorter than others. But then a time just before a disaster would be refused, and one just after it answered from the same entries. History is that of the surviving logs.
+That [broke the promise of one moment](bugs/past-time-before-a-promotion-is-torn.md), so those logs now refuse such a time after all.
 
 ## Past reads
 

@@ -496,3 +496,5 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A deposed primary's abandoned writes became the latest backup](backup-from-a-deposed-primary.md)
 - [An export from a standby with a lagging log was no one moment](export-of-a-lagging-standby-is-torn.md)
 - [An import could show the source's password](import-shows-a-password.md)
+- [A backup took a lagging log for one that had stopped](backup-gives-up-on-a-late-log.md)
+- [A time just before a plain promotion was no moment](past-time-before-a-promotion-is-torn.md)
