@@ -9,7 +9,6 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A 3x log waits after a power cut of six nodes in uneven domains (open)](3x-log-waits-in-uneven-domains.md)
 - [A past that nothing running can tell from the present is served (no fix exists)](a-past-with-no-trace-in-reach-is-served.md)
 - [A branch that is written until OOM can stall the mirror on tiny disks (open)](full-branch-stalls-the-mirror.md)
-- [Catching up can fill a standby with dead rows, and it stays full (open)](catching-up-fills-a-standby.md)
 - [Commits through streams add two waits (open)](streams-add-two-waits.md)
 - [Disks with no room for the smallest merge stayed full (partly open)](disks-too-full-for-any-merge.md)
 - [A full standby took no deletes, and trims what a consistent promotion needs (partly open)](full-standby-cannot-free-itself.md)
@@ -21,7 +20,6 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A doubt of `recover` outlasts the return of the true disks (open)](recovers-doubt-outlasts-the-true-disks.md)
 - [Only one of two scans on a connection hears of a move (no fix exists)](second-scan-on-a-connection-misses-a-move.md)
 - [`harbor up` with 600 or 1,000 nodes does not come up on 32 cores (partly open)](up-with-a-thousand-nodes.md)
-- [Under overload, expired hashes pile up again (open)](sweep-falls-behind-again.md)
 - [A ruler that returns undoes its successor's small step back (open)](returning-ruler-undoes-a-small-step.md)
 - [A wait in a later packet can confirm before its unawaited write (no fix exists)](wait-in-a-later-packet-misses-its-write.md)
 
@@ -171,6 +169,9 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A small hash took seconds to list, because of its own deleted fields](busy-small-hash-stalls-its-log.md)
 - [Deleting hashes outgrew the memory](deleting-hashes-outgrows-the-memory.md)
 - [Expired hashes piled up while their log was overloaded](expired-hashes-pile-up.md)
+- [Under overload, expired hashes piled up again](sweep-falls-behind-again.md)
+- [Catching up filled a standby with dead rows, and it stayed full](catching-up-fills-a-standby.md)
+- [Shipping took busy nodes for a full link, and lag grew without bound](window-takes-busy-nodes-for-a-full-link.md)
 - [A landed backlog stopped a relay for good](landed-backlog-stops-a-relay.md)
 - [With long keys, memory grew with the data](long-keys-outgrow-the-memory.md)
 - [Many pipelining connections took a node far past `storage.memory`](many-pipelines-pass-the-memory.md)

@@ -1,4 +1,4 @@
-# Catching up can fill a standby with dead rows, and it stays full (open)
+# Catching up filled a standby with dead rows, and it stayed full
 
 **Found by** a model testing full disks. 0.3.0 does the same.
 
@@ -6,9 +6,12 @@
 No compaction fitted, `checkpoint` hung, and a restart did not help. The same writes fit if the standby stays on. No data was lost, but shipping stops, so the primary's disks fill in time.
 Larger reserves only stalled, in one run each. With 48 MiB and a link of 100 Mbit it caught up by itself in 2 minutes. With the default it was full at 90 s, and current at 126 s, after a checkpoint and a restart.
 
-**Cause** This is likely, and not proved. Entries arrive faster than they are compacted, and the log that is not yet flushed counts for nothing but its own bytes when a batch is admitted.
-Its flushes may use the reserve down to a sixteenth, while compaction stops at three sixteenths. For 15 s the standby also keeps the log and the replaced tables for a consistent promotion. That leaves [no room for any merge](disks-too-full-for-any-merge.md).
+**Cause** Nodes tell each other every 200 ms whether they are full, and a backlog arrives at the link's speed. It took the reserve before the sink had heard, and its flushes were still owed.
+Flushes may use the reserve down to a sixteenth, while compaction stops at three sixteenths. That left [no room for any merge](disks-too-full-for-any-merge.md). This is inferred from the cure.
 
-**Fix** None yet. The sink should count the flushes that it owes as used space, and trim before the room for one merge is gone. Adding space ends it.
+**Fix** In a second, a node's sinks take at most a quarter of its free space above half of the reserve. So they reach the reserve slowly, and compaction keeps pace.
 
-**Test** `test_a_standby_with_room_for_the_live_data_catches_up_on_overwrites` is expected to fail. It also checks that the standby catches up once it has more space.
+**Cost** Tiny disks catch up slowly: 150 MB into 75 MiB took about 38 s, and 300 MB into 150 MiB 50 s. An eighth a second took 60 s and over 70 s. With the default reserve, a node's limit is never below 64 MiB a second.
+The larger reserves above were not run again. A standby that keeps entries for `log.retention` can still be full for some seconds, until it has trimmed them.
+
+**Test** `test_a_standby_with_room_for_the_live_data_catches_up_on_overwrites`. Without the fix, the standby had not caught up after two minutes.
