@@ -37,7 +37,7 @@ The [window](shipping-window.md) settles at 128 KiB for each log in any queue, s
 | Only the window | 3.4 | 3.6 | Over 18 |
 | All three | 0.9, 1.0 | 1.7 | 2.5 |
 
-So the window alone gains nothing there, as the sink's commits are then the limit. Each change has a simulation in which it alone matters: without the first the lag is 3.3 s, without the second 1.5 s, and with them under 0.5.
+So the window alone gains nothing there, as the sink's commits are then the limit. Each change has a simulation in which it alone matters: without the first the lag is 3.3 s, without the second 1.5 s, without the third 6 s, and with them under 0.5.
 
 **The price.** On a link that cannot carry a log's writes and half as much again, the queue is now up to 400 ms long, where it was about 100. Quiet logs on that link wait in it too.
 

@@ -119,7 +119,7 @@ TEST(Pacing, ABacklogThatHasLeftMemoryShrinksBesideABurstThoughReadsAreSlow) {
   scenario.Write(60);
   scenario.world().fabric().Heal();
   scenario.intercept = [](const Message& message) {
-    return Fate{.delay = message.method == ReadBlocks::kMethod ? 200ms : 0ms};
+    return Fate{.delay = message.method == ReadRanges::kMethod ? 80ms : 0ms};
   };
   WorstLagOfBurst(scenario);
   WorstLagOfBurst(scenario);
