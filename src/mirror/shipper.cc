@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/members/levels.h"
+#include "core/runtime/ticks.h"
 #include "mirror/admission.h"
 #include "mirror/following.h"
 #include "mirror/own_settings.h"
@@ -16,6 +17,7 @@ namespace {
 
 // Between probes of a sink that needs nothing from here.
 constexpr Duration kProbeInterval = 100ms;
+constexpr Duration kRareProbeInterval = 2s;
 // For a sink that has gone to get an heir. Asking sooner would name the old one, and waste a trip.
 constexpr Duration kMoveWait = 150ms;
 constexpr Position kMostBehindWhenEarly = 10'000;
@@ -54,7 +56,7 @@ Task<> Shipper::Run() {
       continue;
     }
     if (ended.ok()) {
-      co_await Sleep(kProbeInterval);
+      co_await AwaitNextProbe();
       continue;
     }
     if (progress_at() > began) pause = {};
@@ -68,6 +70,16 @@ Task<> Shipper::Run() {
     // A sink that is changing hands is back soon; one that refuses needs an operator.
     const bool refuses = ended.Is(Fault::kRefused) || ended.Is(Fault::kCorrupt);
     pause = std::min<Duration>(pause * 3 / 2 + 10ms, refuses ? 500ms : 200ms);
+  }
+}
+
+// After a switchover a standby has its primary as a peer, and only its trims wait for the answers.
+Task<> Shipper::AwaitNextProbe() {
+  const Instant rare = NextTick(kRareProbeInterval);
+  co_await Sleep(kProbeInterval);
+  while (Now() < rare && !sink_takes_entries_ && open_log_.context.node->HasManyLogs() &&
+         open_log_.state().settings.TakesEntries()) {
+    co_await open_log_.directory->changed().Wait(rare);
   }
 }
 
@@ -109,6 +121,7 @@ Task<> Shipper::Converse(Locate locate) {
   open_log_.SetWatermark(peer_.name,
                          claims && shared >= shown_from_ ? std::optional(shared) : std::nullopt);
   asked_while_outranked_ = was_outranked;
+  sink_takes_entries_ = sink.takes_entries;
   problem_ = {peer_.paused ? "shipping is paused" : ""};
   if (peer_.paused) co_return;
   if (!sink.takes_entries) {

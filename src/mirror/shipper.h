@@ -25,6 +25,7 @@ class Shipper {
   };
 
   Task<> Run();
+  Task<> AwaitNextProbe();
   void NoteProblem(Problem problem);
   Task<> Converse(Locate locate);
   Task<SinkState> FirstAnswer(Position last);
@@ -64,6 +65,7 @@ class Shipper {
   Position shown_from_ = 0;  // No lower watermark is shown.
   Obstacle ended_by_ = Obstacle::kOther;
 
+  bool sink_takes_entries_ = true;  // By its last answer.
   bool seeding_ = false;
   bool asked_while_outranked_ = false;  // For the watermark.
   bool awaits_room_ = false;            // The last conversation ended because the peer is full.

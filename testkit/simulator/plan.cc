@@ -113,6 +113,11 @@ Plan DrawPlan(sim::Rng& rng) {
   for (SitePlan& site : plan.sites) {
     if (site.code.k == 1 && plan.options.mirror.batch_interval == 5ms) site.nodes += 3;
   }
+  // So many that the nodes store, collect and check in more rarely.
+  if (plan.logs == 3 && plan.options.mirror.batch_interval == 50ms && plan.cold_share == 0 &&
+      last.nodes <= 5) {
+    plan.logs = 4 * last.nodes;
+  }
   plan.options.open_log.landing = rng.Chance(0.85);
   // Batches then go now to a stream, and now to the log's own stripes.
   if (size_t& most = plan.options.open_log.landing_bytes; !plan.options.open_log.landing) {

@@ -18,7 +18,7 @@ class StreamSender;
 struct NodeShare {
   // So many that what each does by itself would be much of the node's work. See
   // journal/many-logs.md.
-  bool HasManyLogs() const { return logs >= 5; }
+  bool HasManyLogs() const { return logs >= 4; }
 
   size_t logs = 1;
   std::function<uint64_t()> disk_reserve = [] { return UINT64_MAX; };

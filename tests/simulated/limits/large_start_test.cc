@@ -5,7 +5,7 @@
 
 #include <cmath>
 
-#include "testkit/simulator/scenario.h"
+#include "testkit/simulator/lost_etcd_fixture.h"
 
 namespace harbor::simulate {
 namespace {
@@ -49,11 +49,21 @@ struct Cost {
   }
 };
 
-// A site in ten racks, whose costs are counted.
+// A site in ten racks.
+Plan PlanFor(size_t nodes, NodeTreeShape relays) {
+  Plan plan = QuietSite({1, 2}, nodes);
+  plan.logs = std::min<size_t>(nodes, 4096);
+  plan.options.relays = relays;
+  for (size_t node = 0; node < nodes; ++node) {
+    plan.sites[0].domains[plan.sites[0].NodeName(node)] = fmt::format("rack-{}", node % 10);
+  }
+  return plan;
+}
+
+// Counts the costs of its last site.
 class CountedSite : public Scenario {
  public:
-  CountedSite(size_t nodes, NodeTreeShape relays, bool lands)
-      : Scenario(lands ? PlanFor(nodes, relays) : InOwnStripes(PlanFor(nodes, relays))) {
+  explicit CountedSite(Plan plan) : Scenario(std::move(plan)) {
     intercept = [this](const Message& message) {
       if (message.reply != nullptr) return Fate{};
       cost_.connections += connected_.emplace(message.from.number, message.to.number).second;
@@ -64,15 +74,16 @@ class CountedSite : public Scenario {
 
   // Each event is counted for the same time, by when every log must be open.
   Cost Count(std::string_view event) {
-    const sim::Etcd::Counts before = primary().etcd().counts();
+    Site& site = sites().back();
+    const sim::Etcd::Counts before = site.etcd().counts();
     RunFor(kWindow);
-    const auto is_served = [this](LogId log) { return primary().Owner(log) != nullptr; };
+    const auto is_served = [&site](LogId log) { return site.Owner(log) != nullptr; };
     EXPECT_TRUE(std::ranges::all_of(logs(), is_served)) << event;
-    cost_.etcd_calls = primary().etcd().counts().calls - before.calls;
-    cost_.etcd_records = primary().etcd().counts().records - before.records;
+    cost_.etcd_calls = site.etcd().counts().calls - before.calls;
+    cost_.etcd_records = site.etcd().counts().records - before.records;
     fmt::print("{} nodes, {}: {} connections, {} etcd calls, {} records, {} calls {}\n",
-               primary().nodes().size(), event, cost_.connections, cost_.etcd_calls,
-               cost_.etcd_records, cost_.all_calls(), cost_.calls);
+               site.nodes().size(), event, cost_.connections, cost_.etcd_calls, cost_.etcd_records,
+               cost_.all_calls(), cost_.calls);
     connected_.clear();
     return std::exchange(cost_, {});
   }
@@ -100,16 +111,6 @@ class CountedSite : public Scenario {
  private:
   static constexpr Duration kWindow = 10s;
 
-  static Plan PlanFor(size_t nodes, NodeTreeShape relays) {
-    Plan plan = QuietSite({1, 2}, nodes);
-    plan.logs = std::min<size_t>(nodes, 4096);
-    plan.options.relays = relays;
-    for (size_t node = 0; node < nodes; ++node) {
-      plan.sites[0].domains[plan.sites[0].NodeName(node)] = fmt::format("rack-{}", node % 10);
-    }
-    return plan;
-  }
-
   Cost cost_;
   std::set<std::pair<size_t, size_t>> connected_;
 };
@@ -119,7 +120,7 @@ struct Costs {
 };
 
 Costs CostsOf(size_t nodes, NodeTreeShape relays, bool lands) {
-  CountedSite site(nodes, relays, lands);
+  CountedSite site(lands ? PlanFor(nodes, relays) : InOwnStripes(PlanFor(nodes, relays)));
   return {site.Count("start"), site.Restart(), site.LoseANode(), site.LoseARack()};
 }
 
@@ -145,6 +146,34 @@ TEST(LargeStart, NothingGrowsMuchFasterThanTheSite) {
     }
     // Only the roots go to etcd about one death.
     EXPECT_LE(large.death.etcd_calls, 2 * small.death.etcd_calls);
+  }
+}
+
+// With LARGE_START_NODES=2000 it compares that many with 500, and takes long.
+TEST(LargeStart, ANodeOfALargerStandbyMakesFewMoreCallsOnADayOfDisasters) {
+  const char* asked = std::getenv("LARGE_START_NODES");
+  const auto costs_of = [asked](size_t nodes) {
+    Plan plan = PlanFor(nodes, asked != nullptr ? CoreOptions().relays : NodeTreeShape{4, 8});
+    plan.sites = {{"primary", {1, 2}, nodes / 4, {"dr"}}, {"dr", {1, 2}, nodes}};
+    CountedSite pair(plan);
+    Operator user(pair);
+    Site& dr = pair.dr();
+    pair.Count("start");
+    CutPower(AllOf(pair.primary()));
+    EXPECT_TRUE(pair.Attempt(user.Promote(dr, /*consistent=*/false)).ok());
+    const Cost promotion = pair.Count("promotion");
+    CutPower(AllOf(dr));
+    dr.etcd().Wipe();
+    dr.BootStopped();
+    pair.RunFor(3s);
+    EXPECT_TRUE(pair.Attempt(user.Recover(dr, ListedNodes(dr))).ok());
+    return std::array{promotion, pair.Count("recover")};
+  };
+  const size_t nodes = asked != nullptr ? std::stoul(asked) : 128;
+  const auto few = costs_of(nodes / 4);
+  const auto many = costs_of(nodes);
+  for (size_t event = 0; event < few.size(); ++event) {
+    EXPECT_LE(many[event].all_calls(), std::pow(4, 1.2) * few[event].all_calls());
   }
 }
 
