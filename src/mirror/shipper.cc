@@ -39,6 +39,7 @@ Shipper::Shipper(OpenLog& open_log, Peer peer, PeerLink& link, const MirrorOptio
 
 Task<> Shipper::Run() {
   Duration pause{};
+  Instant closed_since{};
   Locate locate{open_log_.id()};
   sink_ = link_.door();
   while (true) {
@@ -69,7 +70,14 @@ Task<> Shipper::Run() {
     if (!std::exchange(sink_, std::nullopt)) co_await Sleep(pause);
     // A sink that is changing hands is back soon; one that refuses needs an operator.
     const bool refuses = ended.Is(Fault::kRefused) || ended.Is(Fault::kCorrupt);
-    pause = std::min<Duration>(pause * 3 / 2 + 10ms, refuses ? 500ms : 200ms);
+    Duration longest = refuses ? 500ms : 200ms;
+    // But thousands of logs take long to open after a restart, and each try makes that longer.
+    const bool is_closed = ended.Is(Fault::kNotOwner) || ended.Is(Fault::kUnavailable);
+    if (!is_closed || pause == 0s) closed_since = Now();
+    if (open_log_.context.node->HasManyLogs()) {
+      longest = std::clamp((Now() - closed_since) / 10, longest, kRareProbeInterval);
+    }
+    pause = std::min<Duration>(pause * 3 / 2 + 10ms, longest);
   }
 }
 
