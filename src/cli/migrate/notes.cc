@@ -22,6 +22,9 @@ Notes::Notes(const std::filesystem::path& folder) {
   options.OptimizeForPointLookup(kCacheMiB);
   options.create_if_missing = true;
   options.keep_log_file_num = 1;
+  // Each thread has its own keys, so none need wait for another's writes.
+  options.unordered_write = true;
+  options.enable_write_thread_adaptive_yield = false;
   rocksdb::DB* opened = nullptr;
   if (const rocksdb::Status status = rocksdb::DB::Open(options, folder, &opened); !status.ok()) {
     Fail(Fault::kIo, "cannot open the notes, which only one import at a time may use: {}",
@@ -70,7 +73,9 @@ void Notes::Put(std::span<const Change> changes) {
   for (const auto& [key, note] : changes) {
     Require(note ? batch.Put(kKeyPrefix + key, Pack(*note)) : batch.Delete(kKeyPrefix + key));
   }
-  Require(db_->Write({}, &batch));
+  rocksdb::WriteOptions sorted;
+  sorted.memtable_insert_hint_per_batch = true;
+  Require(db_->Write(sorted, &batch));
 }
 
 void Notes::VisitUnseen(const std::function<void(Bytes)>& visit) {
