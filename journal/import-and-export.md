@@ -47,13 +47,17 @@ The pause remains because it ends by itself: an import that is killed or too slo
 
 ## Speed
 
-The source's one thread is the limit. With three million strings, `TYPE`, `GETRANGE` and `PEXPIRETIME` went as three pipelines of 2,048 keys, and cost Redis 1.2, 1.6 and 1.2 µs, beside 1.1 for `SCAN`.
+The source's one thread was the first limit: it was busy for 35 s of a run of 41. With three million strings, `TYPE`, `GETRANGE` and `PEXPIRETIME` went as three pipelines of 2,048 keys, and cost Redis 1.2, 1.6 and 1.2 µs, beside 1.1 for `SCAN`.
 The guess that a batch would stay in the processor's cache between them was wrong.
 
 | Change | Gain for each key |
 | --- | --- |
 | `PEXPIRETIME` directly behind the read | 1.16 µs became 0.13 |
 | No `TYPE` while three keys in four are strings; the others cost a `WRONGTYPE` | 1.2 µs |
+
+With three shards the import was no faster, and its threads were 8% busy. Timers showed 36% of their time in writing notes, where RocksDB has each writer wait for its whole group, and 34 to 39% in waiting for the source.
+`unordered_write`, no yielding and an insert hint for each batch, tried only together, took the notes to 17 to 19%. Whole runs varied too much on that full machine to show a gain: 23 and 35 s before, 22 and 37 s after.
+[The rates](../docs/performance.md#moving-in-and-out) miss the aim there. The next step is to measure an idle machine.
 
 ## The file
 
@@ -62,3 +66,5 @@ Counts and the expiry stand before a collection's elements, which come in parts.
 
 One file cannot suit every server. Redis and Valkey both [changed](https://github.com/valkey-io/valkey/pull/3601) how a listpack ends an item of 16,383 or 2,097,151 bytes, with no new version.
 Redis 7.0.15 and Valkey 9.0.3 write the old form, Redis 8.8.0 and Valkey 9.1.0 the new, and Valkey 9.1.0 refused a file with the old. Only streams need listpacks, and they have no other encoding, so the export asks when it meets such a size.
+
+`RESTORE` reads only what `DUMP` writes, so its parser has no compression and none of the other compact encodings. Eight million fuzzed inputs, under the address and undefined-behaviour sanitizers, found nothing.
