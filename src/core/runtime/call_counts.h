@@ -12,6 +12,8 @@ namespace harbor {
 struct CallCount {
   uint64_t calls = 0;
   uint64_t dials = 0;  // Those that began a new connection.
+  uint64_t request_bytes = 0;
+  uint64_t reply_bytes = 0;
 };
 
 inline std::map<std::string, CallCount>& CallCounts() {

@@ -40,7 +40,7 @@ class RpcCaller::Connection final : public RpcConnection {
     FailAll(Error(Fault::kUnreachable, "this side closed the connection"));
   }
 
-  void Start(WireMessage request, Duration timeout, Future<Bytes> reply) {
+  void Start(WireMessage request, Duration timeout, Future<Bytes> reply, CallCount& count) {
     const bool for_peers_too = CrossesClusters(request.method);
     if (trust_ == Trust::kPeerCluster && !for_peers_too) return reply.Set(ForeignServerError());
     if (!HasRoomFor(request.body.size())) {
@@ -50,8 +50,8 @@ class RpcCaller::Connection final : public RpcConnection {
     last_used_ = loop_.Now();
     const Instant deadline = last_used_ + std::min(timeout, kNever - last_used_);
     const auto timer = loop_.At(deadline, [this, id] { OnTimeout(id); });
-    calls_.emplace(
-        id, Call{std::move(reply), timer, last_used_, timeout, request.priority, for_peers_too});
+    calls_.emplace(id, Call{std::move(reply), timer, last_used_, timeout, request.priority,
+                            for_peers_too, &count});
     Send(std::move(request));
   }
 
@@ -72,6 +72,7 @@ class RpcCaller::Connection final : public RpcConnection {
     Duration timeout;
     Priority priority;
     bool for_peers_too;
+    CallCount* count;
   };
   using Calls = std::unordered_map<uint64_t, Call>;
 
@@ -89,6 +90,7 @@ class RpcCaller::Connection final : public RpcConnection {
     if (message.kind == FrameKind::kRequest) Fail(Fault::kUnreachable, "a server sent a request");
     const auto call = calls_.find(message.call);
     if (call == calls_.end()) return;  // It timed out.
+    call->second.count->reply_bytes += message.body.size();
     if (message.kind == FrameKind::kReply) return Finish(call, std::move(message.body));
     Finish(call, Error(message.fault, message.body));
   }
@@ -187,6 +189,7 @@ void RpcCaller::Send(const Address& to, WireMessage request, Duration timeout,
   if (request.priority == Priority::kRead) traffic = kReads;
   CallCount& count = CallCounts()[request.method];
   ++count.calls;
+  count.request_bytes += request.body.size();
   auto found = by_traffic_[traffic].find(to);
   if (found == by_traffic_[traffic].end()) {
     ++count.dials;
@@ -197,7 +200,7 @@ void RpcCaller::Send(const Address& to, WireMessage request, Duration timeout,
       return reply.Set(bad_address);
     }
   }
-  found->second->Start(std::move(request), timeout, std::move(reply));
+  found->second->Start(std::move(request), timeout, std::move(reply), count);
 }
 
 void RpcCaller::Tidy(bool credentials_changed) {

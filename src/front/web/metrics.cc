@@ -244,6 +244,9 @@ void AddCalls(const Series& node) {
     const Series of_method = node.With("method", method);
     of_method.Counter("harbor_calls_total", count.calls, "Calls to other nodes and to peers.");
     of_method.Counter("harbor_dials_total", count.dials, "Calls that began a new connection.");
+    of_method.Counter("harbor_call_request_bytes_total", count.request_bytes, "Bytes of calls.");
+    of_method.Counter("harbor_call_reply_bytes_total", count.reply_bytes,
+                      "Bytes of their replies.");
   }
 }
 

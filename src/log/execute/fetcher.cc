@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/runtime/stages.h"
 #include "log/state/rows.h"
 
 namespace harbor {
@@ -160,7 +161,9 @@ Task<> Fetcher::ReadCold() {
     Group group = cold_.Take();
     const bool is_light =
         group.input_bytes <= kMostLoopBytes && cold_.size() == 0 && reading_.size() <= kReadsOnLoop;
+    const Instant began = Now();
     if (!is_light || !co_await FetchOnLoop(group)) co_await Fetch(group, Reach::kAll);
+    NoteStageSince("row_fetch", began);
     for (Held* held : group.jobs) {
       Release(*held, group.lot);
     }
