@@ -25,6 +25,22 @@ uint32_t Checksum(const CellFormat& format, uint64_t offset, BytesView bytes) {
   return Crc32c(bytes, ChecksumSeed({format.extent, offset * kMaxWidth + format.block}));
 }
 
+size_t PayloadBytes(const CellFormat& format) { return format.cell_bytes - 2 * kChecksumBytes; }
+
+// Scrambled, or the stored checksum would be the same for every data cell: a CRC's residue.
+uint32_t WriterChecksum(const CellFormat& format, uint64_t offset, const char* cell) {
+  return static_cast<uint32_t>(Mix(Checksum(format, offset, {cell, PayloadBytes(format)})));
+}
+
+void AppendFromCells(Bytes& out, const CellFormat& format, BytesView cells, size_t skip,
+                     size_t size) {
+  const size_t end = out.size() + size;
+  out.reserve(end);
+  for (size_t at = 0; at < cells.size(); at += format.cell_bytes, skip = 0) {
+    out.append(cells, at + skip, std::min(PayloadBytes(format) - skip, end - out.size()));
+  }
+}
+
 }  // namespace
 
 bool CellFormat::Intact(uint64_t offset, BytesView cells) const {
@@ -37,17 +53,27 @@ bool CellFormat::Intact(uint64_t offset, BytesView cells) const {
   return true;
 }
 
+Bytes CellFormat::CheckedPayload(uint8_t data_block, uint64_t offset, BytesView cells, size_t skip,
+                                 size_t size) const {
+  if (cell_bytes <= 2 * kChecksumBytes || skip >= PayloadBytes(*this) || !Intact(offset, cells)) {
+    return {};
+  }
+  for (size_t at = 0; at < cells.size(); at += cell_bytes) {
+    const uint32_t expected =
+        WriterChecksum({extent, data_block, cell_bytes}, offset + at, &cells[at]);
+    if (Load(&cells[at + PayloadBytes(*this)]) != expected) return {};
+  }
+  Bytes payload;
+  AppendFromCells(payload, *this, cells, skip, std::min(size, cells.size()));
+  return payload;
+}
+
 TableLayout::TableLayout(const CopyId& extent, Code code, Layout layout, uint64_t payload_bytes)
     : extent_(extent), code_(code), coder_(code, layout) {
   if (layout == Layout::kBlocks) Fail(Fault::kRefused, "a table extent has a log's layout");
   const size_t part_payload = DivideUp(payload_bytes, code.k * coder_.parts());
   rows_ = DivideUp(part_payload, kMaxCellBytes - 2 * kChecksumBytes);
   cell_payload_ = DivideUp(part_payload, rows_);
-}
-
-// Scrambled, or the stored checksum would be the same for every data cell: a CRC's residue.
-uint32_t TableLayout::WriterChecksum(size_t block, uint64_t offset, const char* cell) const {
-  return static_cast<uint32_t>(Mix(Checksum(FormatOf(block), offset, {cell, cell_payload_})));
 }
 
 // Cells of a data copy with the writer's checksums, but not yet sealed.
@@ -57,7 +83,7 @@ Bytes TableLayout::LayOut(size_t block, BytesView payload, uint64_t offset, size
   for (size_t at = 0; at < size; at += cell_bytes(), from += cell_payload_) {
     char* cell = cells.data() + at;
     if (from < payload.size()) payload.copy(cell, cell_payload_, from);
-    Store(cell + cell_payload_, WriterChecksum(block, offset + at, cell));
+    Store(cell + cell_payload_, WriterChecksum(FormatOf(block), offset + at, cell));
   }
   return cells;
 }
@@ -98,12 +124,7 @@ std::vector<Bytes> TableLayout::Encode(BytesView payload, uint64_t offset, size_
 }
 
 void TableLayout::AppendPayload(Bytes& out, BytesView cells, uint64_t offset, size_t size) const {
-  const size_t end = out.size() + size;
-  out.reserve(end);
-  size_t skip = offset % cell_payload_;
-  for (size_t at = 0; at < cells.size(); at += cell_bytes(), skip = 0) {
-    out.append(cells, at + skip, std::min(cell_payload_ - skip, end - out.size()));
-  }
+  AppendFromCells(out, FormatOf(0), cells, offset % cell_payload_, size);
 }
 
 uint32_t TableLayout::CopyChecksum(BytesView cells, uint32_t so_far) const {
@@ -115,7 +136,7 @@ uint32_t TableLayout::CopyChecksum(BytesView cells, uint32_t so_far) const {
 
 bool TableLayout::Finish(size_t block, uint64_t offset, std::span<char> cells) const {
   for (size_t at = 0; block < code_.k && at < cells.size(); at += cell_bytes()) {
-    const uint32_t expected = WriterChecksum(block, offset + at, &cells[at]);
+    const uint32_t expected = WriterChecksum(FormatOf(block), offset + at, &cells[at]);
     if (Load(&cells[at + cell_payload_]) != expected) return false;
   }
   Seal(block, offset, cells);

@@ -22,6 +22,10 @@ struct CellFormat {
 
   // Whether `cells`, read at `offset`, are whole and intact.
   bool Intact(uint64_t offset, BytesView cells) const;
+  // Up to `size` bytes of their payload, after `skip`. Empty unless they are intact, and their
+  // writer made them for `data_block`. With one data block, parity is a plain copy of it.
+  Bytes CheckedPayload(uint8_t data_block, uint64_t offset, BytesView cells, size_t skip,
+                       size_t size) const;
   HARBOR_FIELDS(extent, block, cell_bytes);
 };
 
@@ -61,7 +65,6 @@ class TableLayout {
   bool Finish(size_t block, uint64_t offset, std::span<char> cells) const;
 
  private:
-  uint32_t WriterChecksum(size_t block, uint64_t offset, const char* cell) const;
   Bytes LayOut(size_t block, BytesView payload, uint64_t offset, size_t size) const;
   void Seal(size_t block, uint64_t offset, std::span<char> cells) const;
 

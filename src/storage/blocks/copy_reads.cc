@@ -34,6 +34,12 @@ std::vector<Bytes> ReadEach(Disk& disk, std::span<const CopyRange> reads) {
       }
     }
   }
+  for (size_t i = 0; i < reads.size(); ++i) {
+    if (const std::optional<CellCut>& cut = reads[i].cut) {
+      replies[i] = cut->format.CheckedPayload(cut->data_block, reads[i].range.offset, replies[i],
+                                              cut->payload.offset, cut->payload.size);
+    }
+  }
   return replies;
 }
 

@@ -84,10 +84,20 @@ struct ReadRanges {
   HARBOR_FIELDS(copy, ranges, priority, sum);
 };
 
+// The part of some cells that a reader wants. See CellFormat::CheckedPayload.
+struct CellCut {
+  CellFormat format;
+  uint8_t data_block = 0;
+  ByteRange payload;  // From the start of the first cell.
+  HARBOR_FIELDS(format, data_block, payload);
+};
+
 struct CopyRange {
   CopyId copy;
   ByteRange range;
-  HARBOR_FIELDS(copy, range);
+  // The holder then checks the cells and sends only this, which is about a third of their bytes.
+  std::optional<CellCut> cut;
+  HARBOR_FIELDS(copy, range, cut);
 };
 
 // Small reads of tables' copies, for clients. One that meets any problem comes empty.

@@ -25,8 +25,9 @@ class ReadGroup {
   }
 
   Task<std::vector<Result<Bytes>>> Run() {
-    const Instant late = Now() + HedgeDelay(Priority::kRead, 0);
-    const Instant early = std::min(late, Now() + hedges_.delay());
+    const Instant early = Now() + hedges_.delay();
+    // Hedges are then free of the budget, so where all holders are busy it must come later too.
+    const Instant late = Now() + std::max(HedgeDelay(Priority::kRead, 0), 2 * hedges_.delay());
     hedges_.NoteReads(reads_.size());
     AskHolders();
     for (const Instant deadline : {early, late, kNever}) {
@@ -91,7 +92,8 @@ class ReadGroup {
     ReadCopies request;
     request.reads.reserve(reads.size());
     for (const Read* read : reads) {
-      request.reads.push_back({read->range.extent.holders[read->block].copy, read->cells});
+      request.reads.push_back(
+          {read->range.extent.holders[read->block].copy, read->cells, CutOf(*read)});
     }
     const Instant asked = Now();
     Result<std::vector<Bytes>> reply = co_await Try(cluster_.Call(node, request));
@@ -99,10 +101,8 @@ class ReadGroup {
     if (answered) hedges_.NoteReply(Now() - asked);
     for (size_t i = 0; i < reads.size(); ++i) {
       Read& read = *reads[i];
-      if (answered && Verify(read, (*reply)[i])) {
-        Bytes payload;
-        read.layout.AppendPayload(payload, (*reply)[i], read.range.offset, read.range.size);
-        Finish(read, std::move(payload));
+      if (answered && (*reply)[i].size() == read.range.size) {
+        Finish(read, std::move((*reply)[i]));
       } else if (!read.by_itself) {
         // It asks this holder again, and so learns what is wrong and reports it.
         scope_.Spawn(ReadByItself(read, {}));
@@ -110,11 +110,11 @@ class ReadGroup {
     }
   }
 
-  static bool Verify(const Read& read, Bytes& cells) {
-    if (cells.size() != read.cells.size) return false;
-    if (!read.layout.FormatOf(read.block).Intact(read.cells.offset, cells)) return false;
-    // With one data block, parity is a plain copy of it.
-    return read.block < read.range.extent.code.k || read.layout.Finish(0, read.cells.offset, cells);
+  static CellCut CutOf(const Read& read) {
+    const auto& [extent, offset, size] = read.range;
+    return {.format = read.layout.FormatOf(read.block),
+            .data_block = static_cast<uint8_t>(offset / read.layout.copy_payload()),
+            .payload = {offset % read.layout.cell_payload(), size}};
   }
 
   Task<> ReadByItself(Read& read, BlockSet late) {

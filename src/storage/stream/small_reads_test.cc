@@ -13,6 +13,7 @@ class SmallReads : public testing::TestWithParam<Code> {
   SmallReads() {
     rig_.world.fabric().intercept = [this](const sim::Fabric::Message& message) {
       if (message.reply) ++answers_[std::string(message.method)];
+      if (message.reply && message.reply->ok()) answered_bytes_ += (*message.reply)->size();
       return sim::Fabric::Fate{};
     };
   }
@@ -49,6 +50,7 @@ class SmallReads : public testing::TestWithParam<Code> {
   const Extent& extent_ = written_.extent();
   HedgePolicy hedges_;
   std::map<std::string, size_t> answers_;
+  size_t answered_bytes_ = 0;
   std::set<NodeId> reported_;
 };
 
@@ -57,6 +59,24 @@ TEST_P(SmallReads, ShareOneMessageForEachHolder) {
   EXPECT_LE(answers_[std::string(ReadCopies::kMethod)], GetParam().k);
   // Those that span two copies.
   EXPECT_LE(answers_[std::string(ReadRanges::kMethod)], 4);
+}
+
+TEST_P(SmallReads, BringLittleMoreThanIsWanted) {
+  EXPECT_EQ(Read(300), 0);
+  EXPECT_LT(answered_bytes_, 300 * 3000);
+}
+
+TEST_P(SmallReads, AreNotAllHedgedWhenAllHoldersAreSlow) {
+  rig_.world.fabric().within_site.latency = HedgeDelay(Priority::kRead, 0) * 3 / 5;
+  rig_.world.fabric().between_sites = rig_.world.fabric().within_site;
+  for (int i = 0; i < 30; ++i) {
+    Read(10);
+  }
+  rig_.world.RunFor(1s);
+  answered_bytes_ = 0;
+  Read(30);
+  rig_.world.RunFor(1s);
+  EXPECT_LT(answered_bytes_, 30 * 5000);
 }
 
 TEST_P(SmallReads, GoRoundLostAndForeignCopiesAndReportThem) {
