@@ -88,6 +88,15 @@ def test_weakened_rule_of_roles_fails(defines, broken):
     assert f"{broken} fails" in check(f"--model roles {defines}")
 
 
+def test_a_recovery_judges_as_if_it_had_read_every_copy():
+    assert "no property fails" in check("--model recovery_reads")
+
+
+@pytest.mark.parametrize("defines", ["ANY_LENGTH", "NO_WAIT"])
+def test_weakened_rule_of_recovery_reads_fails(defines):
+    assert "as_if_whole fails" in check(f"--model recovery_reads {defines}")
+
+
 @pytest.mark.parametrize("defines", ["N=10", "N=13"])
 def test_a_large_site_keeps_all_holders_through_a_power_cut(defines):
     assert "no property fails" in check(f"--model narrowing {defines}")

@@ -1,5 +1,6 @@
 #include "log/takeover/search.h"
 
+#include "cluster/members/detector.h"
 #include "log/directory/loss.h"
 #include "log/format/directory_format.h"
 #include "log/takeover/last_segment.h"
@@ -32,6 +33,15 @@ Pointer::End EndOf(const Recovered& recovered) {
   return end;
 }
 
+// They may be asked only once the log's extents are fenced, but the handshakes need not wait.
+void ConnectToLanders(Cluster& cluster, const Grant& grant) {
+  for (const LogId stream : grant.streams) {
+    const NodeId lander = cluster.view().OwnerOf(stream).node;
+    // A call is sent at once.
+    if (cluster.Healthy(lander)) std::ignore = cluster.Call(lander, Ping{});
+  }
+}
+
 class Search {
  public:
   Search(LogContext& context, Intent intent) : context_(context), intent_(intent) {}
@@ -51,6 +61,7 @@ class Search {
     searched_.has_directory = replay.records() > 0;
     if (searched_.has_directory) {
       found.state = std::move(replay.directory().state);
+      ConnectToLanders(context_.cluster, found.state.grant);
       co_await RecoverLog(pointer.ends);
     }
     co_return std::move(searched_);
@@ -74,10 +85,10 @@ class Search {
     return false;
   }
 
-  Task<Recovered> Recover(Extent extent, const Pointer::End* recorded) {
+  Task<Recovered> Recover(Extent extent, const Pointer::End* recorded, bool is_long = false) {
     const bool last_in_etcd = recorded != nullptr && recorded->last_payload;
     const bool reads_only = intent_ == Intent::kReadOnly;
-    ExtentEnd end{.hear_all = reads_only};
+    ExtentEnd end{.hear_all = reads_only, .is_long = is_long};
     if (recorded != nullptr && recorded->may_lose_last) {
       extent.length = recorded->last_offset;
       end.at_most = recorded->length;
@@ -112,7 +123,7 @@ class Search {
     }
 
     Gather<Recovered> open_stripes;
-    open_stripes.Add(0, Recover(open, recorded ? &recorded->open : nullptr));
+    open_stripes.Add(0, Recover(open, recorded ? &recorded->open : nullptr, /*is_long=*/true));
     Recovered last;
     Stripes& stripes = last.stripes;
     if (spare) {

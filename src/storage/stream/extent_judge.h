@@ -35,6 +35,8 @@ class ExtentJudge {
   // A damaged block is lacked, as is one in a lost sector, but its holder knew the stripe.
   // With trailers, it is enough that so many lack the stripe after it: then nothing relied on it.
   bool Decided();
+  // As of the last call to Decided, which looks at no byte before this again.
+  uint64_t decoded() const { return offset_; }
 
   // Only an operator's consent ends an extent before its recorded length.
   RecoveredExtent TakeKept(bool gave_up);

@@ -21,6 +21,9 @@ struct ExtentEnd {
   bool hear_all = false;  // Ask every holder that is up, to learn all there is of the last stripe.
   // In place of `recorded`, where the stripe that ends here need not be found again.
   uint64_t at_most = UINT64_MAX;
+  // Its bytes cost more than a round trip, so whole copies are read once and not from each holder.
+  // Without `hear_all`, a last stripe that is safe may then seem unsure.
+  bool is_long = false;
 };
 
 // What is known of the last stripe that decodes, or that lies between the length and a recorded
