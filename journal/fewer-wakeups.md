@@ -29,6 +29,7 @@ The first took a stream from about 2.6 commits a tick to between 1.15 and 1.5. A
 It matters more on separate machines, where ticks had followed each machine's own monotonic clock.
 
 The third spread a round's arrivals, and so raised the standby's commits. A lander now waits up to 6 ms for such a round, which is less than the 8 that it saved.
+A simulated count of stripes then showed lightly loaded nodes going in and out of that mode, with 86 commits in 60 rounds. So a node now follows its commits only after 16 rounds on ticks.
 One stream on the standby gained little, since hedges and senders that had seen one late receipt kept the second one committing. Senders now leave a lander only once it is 10 ms later than a hedge.
 
 With one log at 50,000 a second, batches went to the sink, with a trailer, 111 times a second. **Letting a site of few logs land 4 MiB a second, once a round,** took the standby from 29.6 to 19.7 µs, and the worst lag's p99 from 58 to 60 ms.
@@ -37,7 +38,7 @@ With one log at 50,000 a second, batches went to the sink, with a trailer, 111 t
 
 | Option | Why |
 | --- | --- |
-| 32 senders for a stream | By estimate, a lander would take half a core, and could not keep up at half speed or on a peak day. |
+| 32 senders for a stream | With 16, the busiest loop took 21% of a core on the primary and 17% on the standby. But a lander holds what is not stored yet: by estimate, 32 would fill 52 of its 64 MiB on a peak day. |
 | Shipping after every third commit | About 4 µs, for 5 ms of lag. |
 | Huge pages for the program's text, or for the heap | 24.8 and 22.4 µs against 25.1, but etcd's CPU moved alike in those runs. |
 | A journal of 16 MiB, so that a stream's copies are deleted before they are synced | Nearly a third fewer wake-ups of the pools, and under 1 µs. |

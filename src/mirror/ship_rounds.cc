@@ -11,7 +11,9 @@ constexpr Duration kLateJoin = 300us;
 }  // namespace
 
 void ShipRounds::Open(Duration interval, Duration commit_tick) {
-  const bool follows = commit_tick > 0s && interval % commit_tick == 0s;
+  const bool ticks = commit_tick > 0s && interval % commit_tick == 0s;
+  ticking_rounds_ = ticks ? std::min(ticking_rounds_ + 1, kRoundsBeforeFollowing) : 0;
+  const bool follows = ticking_rounds_ == kRoundsBeforeFollowing;
   const Instant now = Now();
   const Duration site_time = clock_.FineSteady();
   Round next = Round::Of(site_time + interval, interval);

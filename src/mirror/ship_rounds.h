@@ -19,6 +19,9 @@ class ShipRounds {
   // A log that has enough ships this many times in an interval.
   static constexpr int kTicksPerInterval = 3;
 
+  // A lightly loaded node keeps ticks only now and then, and its round's commit may never come.
+  static constexpr int kRoundsBeforeFollowing = 16;
+
   explicit ShipRounds(const ClusterClock& clock) : clock_(clock) {}
 
   struct Waiter {
@@ -29,13 +32,16 @@ class ShipRounds {
   };
   Task<> Await(Waiter waiter);
   // For a message that is sent now.
-  Round Present() const { return Now() >= begins_at_ ? round_ : Round{.next_us = round_.tick_us}; }
+  Round Present() const {
+    return Now() >= begins_at_ ? round_ : Round{0, round_.tick_us, round_.spread_us};
+  }
 
  private:
   void Open(Duration interval, Duration commit_tick);
 
   const ClusterClock& clock_;
   Round round_;
+  int ticking_rounds_ = 0;  // In a row.
   Instant begins_at_{};
   Instant ships_at_{};  // At the latest, until a commit has come.
   Instant joinable_until_{};

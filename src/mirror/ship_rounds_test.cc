@@ -8,7 +8,7 @@
 namespace harbor {
 namespace {
 
-// It starts 1 ms into a round of 16 ms.
+// It starts 1 ms into a round of 16 ms, the first in which the node would follow its commits.
 class ShipRoundsTest : public testing::Test {
  protected:
   struct Log {
@@ -19,6 +19,10 @@ class ShipRoundsTest : public testing::Test {
 
   ShipRoundsTest() {
     clock_.Set({}, {.over_monotonic = 240ms - start_.time_since_epoch()}, /*agreed=*/true);
+    for (int rounds = ShipRounds::kRoundsBeforeFollowing; rounds > 1; --rounds) {
+      RunUntil(1ms - 16ms * (rounds - 1));
+      Join(logs_[0], 8ms);
+    }
     RunUntil(1ms);
   }
 
@@ -35,7 +39,7 @@ class ShipRoundsTest : public testing::Test {
   }
 
   sim::World world_{1};
-  const Instant start_ = Now();
+  const Instant start_ = Now() + 240ms;
   Settings settings_;
   ClusterClock clock_{settings_};
   ShipRounds rounds_{clock_};
@@ -65,6 +69,14 @@ TEST_F(ShipRoundsTest, ACommitIsAwaitedBrieflyAndOnlyOnANodeThatKeepsTicks) {
   RunUntil(40ms);
   EXPECT_EQ(logs_[0].shipped_ms, 22);
   EXPECT_EQ(logs_[1].shipped_ms, 32);
+}
+
+TEST_F(ShipRoundsTest, ANodeThatKeepsTicksOnlyNowAndThenAwaitsNoCommit) {
+  Join(logs_[0], 0ms);
+  RunUntil(17ms);
+  Join(logs_[0], 8ms);
+  RunUntil(40ms);
+  EXPECT_EQ(logs_[0].shipped_ms, 32);
 }
 
 TEST_F(ShipRoundsTest, ALogWithEnoughGoesAloneOnAnEarlierTick) {

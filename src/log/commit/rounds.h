@@ -20,7 +20,7 @@ struct Round {
 
   int64_t tick_us = 0;
   int64_t next_us = 0;
-  int64_t spread_us = 0;  // How long after the tick's first message its last may come.
+  int64_t spread_us = 0;  // How long after the tick's first message this sender's may come.
   HARBOR_FIELDS(tick_us, next_us, spread_us);
 };
 
@@ -30,27 +30,30 @@ template <class Sender>
 class Rounds {
  public:
   void Note(Sender sender, Round round, Instant now) {
-    next_us_[sender] = round.next_us;
+    last_[sender] = round;
     if (round.tick_us <= 0 || round.next_us <= round.tick_us) return;
     // The senders' time may have begun anew.
-    if (round.tick_us <= tick_us_ && now < ends_at_ + kMemory) return;
+    if (round.tick_us <= tick_us_ && now < began_at_ + kMemory) return;
     tick_us_ = round.tick_us;
-    ends_at_ = now + std::min<Duration>(1us * round.spread_us, kLongestWait);
+    began_at_ = now;
   }
 
   // Until when more are worth waiting for. A silent sender is awaited only once.
   Instant AwaitsUntil() const {
-    const auto is_due = [this](const auto& sender) { return sender.second == tick_us_; };
-    return std::ranges::any_of(next_us_, is_due) ? ends_at_ : Instant{};
+    int64_t spread_us = 0;
+    for (const auto& [sender, round] : last_) {
+      if (round.next_us == tick_us_) spread_us = std::max(spread_us, round.spread_us);
+    }
+    return began_at_ + std::min<Duration>(1us * spread_us, kLongestWait);
   }
 
  private:
   static constexpr Duration kLongestWait = 10ms;
   static constexpr Duration kMemory = 1s;
 
-  std::map<Sender, int64_t> next_us_;
+  std::map<Sender, Round> last_;
   int64_t tick_us_ = 0;
-  Instant ends_at_{};
+  Instant began_at_{};
 };
 
 }  // namespace harbor

@@ -3,7 +3,9 @@
 #include <gtest/gtest.h>
 
 #include "cluster/members/landing_streams.h"
+#include "core/base/checksum.h"
 #include "log/commit/collection.h"
+#include "storage/blocks/messages.h"
 #include "testkit/simulator/scenario.h"
 
 namespace harbor::simulate {
@@ -48,6 +50,34 @@ TEST(ShippingByNode, TakesOneMessageATickForAllLogs) {
   EXPECT_LT(messages, 4 * kTicks * 5 / 4);
   EXPECT_GT(batches, 3 * messages);
   EXPECT_LT(sent_bytes, entry_bytes * 2 / 3);
+  scenario.Finish();
+}
+
+// The senders' messages come 0 to 2 ms late, and each sender's lateness changes every time.
+TEST(ShippingByNode, TakesOneCommitARoundForAllNodes) {
+  Plan plan = PairOf(4, 9, 4);
+  plan.sites[1].code = {3, 1};  // Its streams need no trailers.
+  Scenario scenario(plan);
+  AwaitMirrored(scenario, scenario.primary());
+  scenario.clients().Start(1ms);
+  scenario.RunFor(2s);
+  uint64_t messages = 0;
+  std::set<std::pair<CopyId, uint64_t>> stripes;
+  scenario.intercept = [&](const Message& message) {
+    if (message.reply != nullptr || message.to.site != "dr") return Fate{};
+    if (message.method == Land::kMethod) return Fate{.delay = 1us * (Mix(++messages) % 2000)};
+    if (message.method != AppendBlocks::kMethod) return Fate{};
+    const auto append = Unpack<AppendBlocks>(message.request);
+    if (IsLandingStream(append.copy.log) && append.copy.kind == StreamKind::kLog &&
+        append.offset > 0) {
+      stripes.emplace(append.copy, append.offset);
+    }
+    return Fate{};
+  };
+  constexpr int kRounds = 60;
+  scenario.RunFor(kRounds * MirrorOptions().batch_interval);
+  EXPECT_GT(messages, 3 * kRounds);
+  EXPECT_LT(stripes.size(), kRounds * 5 / 4);
   scenario.Finish();
 }
 
