@@ -179,6 +179,7 @@ void LogHost::Reconcile(Scope& logs, bool balance) {
   const bool lands = (view().settings.TakesEntries() && options_.open_log.landing) ||
                      (view().settings.TakesWrites() && options_.open_log.landing_bytes > 0);
   std::vector<Move> moves = PlanStreamMoves(view(), lands);
+  if (moves.empty() && balance) moves = PlanStreamSpread(view());
   std::ranges::copy(PlanMoves(view(), balance), std::back_inserter(moves));
   std::ranges::copy(PlanBranchMoves(view(), balance), std::back_inserter(moves));
   const FitOwners fit(view());

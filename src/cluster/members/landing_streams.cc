@@ -32,9 +32,9 @@ uint32_t FirstChoiceCount(const View& view) {
 uint32_t SharedCount(const View& view) { return std::max<uint32_t>(2, FirstChoiceCount(view)); }
 
 // Each sender ranks the streams in its own order, so a new one takes a few senders from each.
-LogId Favourite(NodeId sender, uint32_t among, LogId but) {
+LogId Favourite(NodeId sender, uint32_t among, auto suits) {
   const auto rank = [=](uint32_t place) {
-    return std::pair(StreamAt(place) != but, Mix((uint64_t{Raw(sender)} << 32) + place));
+    return std::pair(suits(StreamAt(place)), Mix((uint64_t{Raw(sender)} << 32) + place));
   };
   return StreamAt(std::ranges::max(std::views::iota(0u, among), {}, rank));
 }
@@ -52,47 +52,70 @@ std::optional<LogId> FirstStreamOn(const View& view, NodeId node) {
   return std::nullopt;
 }
 
+bool ShareMachine(const View& view, LogId stream, LogId other) {
+  const Member* one = view.Find(view.OwnerOf(stream).node);
+  const Member* two = view.Find(view.OwnerOf(other).node);
+  return stream == other ||
+         (one != nullptr && two != nullptr && MachineOf(*one) == MachineOf(*two));
+}
+
+// Counts streams by failure domain, machine and node.
+class Crowding {
+ public:
+  using Counts = std::tuple<int&, int&, int&>;
+
+  Crowding(const View& view, const FitOwners& fit) : view_(view), fit_(fit) {}
+
+  Counts Around(const Member& node) {
+    return {in_domain_[node.domain], on_machine_[MachineOf(node)], on_node_[node.id()]};
+  }
+  void Add(const Member& node, int streams) {
+    std::apply([streams](auto&... count) { ((count += streams), ...); }, Around(node));
+  }
+  // The best owner for one more. Some node must be fit.
+  const Member& Emptiest() {
+    if (candidates_.empty()) {
+      // Logs go to the lowest ids first, so streams go to the highest.
+      for (const NodeId node : fit_.nodes() | std::views::reverse) {
+        const Member* member = view_.Find(node);
+        candidates_.push_back({member, {fit_.IsSuspect(node), Around(*member)}});
+      }
+    }
+    return *std::ranges::min_element(candidates_, {}, &Candidate::rank)->member;
+  }
+
+ private:
+  struct Candidate {
+    const Member* member;
+    std::pair<bool, Counts> rank;
+  };
+
+  const View& view_;
+  const FitOwners& fit_;
+  std::map<std::string_view, int> in_domain_;
+  std::map<std::string_view, int> on_machine_;
+  std::map<NodeId, int> on_node_;
+  std::vector<Candidate> candidates_;
+};
+
 // Gives owners to those of `streams` that have none, or one that may not keep them.
 std::vector<Move> PlanOwners(const View& view, const FitOwners& fit,
                              std::span<const LogId> streams) {
+  if (fit.nodes().empty()) return {};
   std::vector<Move> moves;
-  std::map<NodeId, size_t> on_node;
-  std::map<std::string_view, size_t> on_machine;
-  std::map<std::string_view, size_t> in_domain;
+  Crowding crowding(view, fit);
   for (const LogId stream : streams) {
     const Member* owner = view.Find(view.OwnerOf(stream).node);
     if (owner != nullptr && fit.MayKeep(*owner)) {
-      ++on_node[owner->id()];
-      ++on_machine[MachineOf(*owner)];
-      ++in_domain[owner->domain];
+      crowding.Add(*owner, 1);
     } else {
       moves.push_back({stream, owner != nullptr && owner->Alive() ? owner->id() : NodeId{}});
     }
   }
-  if (moves.empty() || fit.nodes().empty()) return {};
-  struct Candidate {
-    NodeId node;
-    bool is_suspect;
-    size_t* in_domain;
-    size_t* on_machine;
-    size_t on_node;
-  };
-  std::vector<Candidate> candidates;
-  // Logs go to the lowest ids first, so streams go to the highest.
-  for (const NodeId node : fit.nodes() | std::views::reverse) {
-    const Member& member = *view.Find(node);
-    candidates.push_back({node, fit.IsSuspect(node), &in_domain[member.domain],
-                          &on_machine[MachineOf(member)], on_node[node]});
-  }
-  const auto rank = [](const Candidate& one) {
-    return std::tuple(one.is_suspect, *one.in_domain, *one.on_machine, one.on_node);
-  };
   for (Move& move : moves) {
-    Candidate& best = *std::ranges::min_element(candidates, {}, rank);
-    move.to = best.node;
-    ++*best.in_domain;
-    ++*best.on_machine;
-    ++best.on_node;
+    const Member& heir = crowding.Emptiest();
+    move.to = heir.id();
+    crowding.Add(heir, 1);
   }
   return moves;
 }
@@ -157,8 +180,11 @@ std::vector<LogId> AllLogs(const View& view) {
 }
 
 std::vector<LogId> SharedStreamsFor(const View& view, NodeId sender) {
-  const LogId first = Favourite(sender, FirstChoiceCount(view), LogId{});
-  return {first, Favourite(sender, SharedCount(view), first)};
+  const LogId first = Favourite(sender, FirstChoiceCount(view), [](LogId) { return true; });
+  const auto is_apart = [&](LogId other) {
+    return std::pair(other != first, !ShareMachine(view, first, other));
+  };
+  return {first, Favourite(sender, SharedCount(view), is_apart)};
 }
 
 std::vector<LogId> StreamsOfNode(const View& view, NodeId node) {
@@ -166,8 +192,9 @@ std::vector<LogId> StreamsOfNode(const View& view, NodeId node) {
   if (!Exists(view, streams[0]) || !Exists(view, streams[1])) return {};
   const Member* member = view.Find(node);
   const auto own = member != nullptr && member->busy ? FirstStreamOn(view, node) : std::nullopt;
-  if (own && *own != streams[0]) return {*own, streams[0]};
-  return streams;
+  if (!own || *own == streams[0]) return streams;
+  const bool needs_second = ShareMachine(view, *own, streams[0]) && *own != streams[1];
+  return {*own, streams[needs_second ? 1 : 0]};
 }
 
 std::vector<Move> PlanStreamMoves(const View& view, bool create) {
@@ -179,6 +206,29 @@ std::vector<Move> PlanStreamMoves(const View& view, bool create) {
   const FitOwners fit(view);
   std::vector<Move> moves = PlanOwners(view, fit, streams);
   return moves.empty() && create ? PlanForBusyNodes(view, fit) : moves;
+}
+
+std::vector<Move> PlanStreamSpread(const View& view) {
+  const FitOwners fit(view);
+  if (fit.nodes().empty()) return {};
+  Crowding crowding(view, fit);
+  std::vector<const Member*> owners(SharedCount(view));
+  for (uint32_t place = 0; place < owners.size(); ++place) {
+    owners[place] = view.Find(view.OwnerOf(StreamAt(place)).node);
+    if (owners[place] == nullptr || !fit.MayKeep(*owners[place])) return {};
+    crowding.Add(*owners[place], 1);
+  }
+  const Member& heir = crowding.Emptiest();
+  // In a small site the last is nobody's first choice, so moving that holds up no write.
+  for (uint32_t place = owners.size(); place-- > 0;) {
+    const Member& owner = *owners[place];
+    crowding.Add(owner, -1);
+    if (crowding.Around(heir) < crowding.Around(owner)) {
+      return {{StreamAt(place), owner.id(), heir.id()}};
+    }
+    crowding.Add(owner, 1);
+  }
+  return {};
 }
 
 }  // namespace harbor

@@ -28,7 +28,8 @@ std::vector<LogId> LogsAndStreams(const View& view);
 std::vector<LogId> AllLogs(const View& view);
 
 // The two shared streams for the batches of one node, of this site or another: first choice, then
-// second. They do not change when nodes fail or streams move, and may not exist yet.
+// second. They may not exist yet. When nodes fail or streams move, only a second changes, so as to
+// be on another machine than the first.
 std::vector<LogId> SharedStreamsFor(const View& view, NodeId sender);
 // Where this site's node commits its clients' writes: first choice, then second. A busy node's
 // first is one that it owns. Empty until both exist.
@@ -37,5 +38,8 @@ std::vector<LogId> StreamsOfNode(const View& view, NodeId node);
 // As PlanMoves. Streams are kept apart, in other failure domains where there are enough. With
 // `create`, the missing shared streams are planned too, and one for each busy node that has none.
 std::vector<Move> PlanStreamMoves(const View& view, bool create);
+// Shared streams gather on the nodes that stop last or start first. This yields one move that
+// parts them, if there is one.
+std::vector<Move> PlanStreamSpread(const View& view);
 
 }  // namespace harbor

@@ -28,7 +28,8 @@ class LandingStreams : public testing::Test {
   // Yields how many moves it took.
   size_t CarryOut() {
     for (size_t moves = 0; moves < 1000; ++moves) {
-      const std::vector<Move> plan = PlanStreamMoves(view_, true);
+      std::vector<Move> plan = PlanStreamMoves(view_, true);
+      if (plan.empty()) plan = PlanStreamSpread(view_);
       if (plan.empty()) return moves;
       view_.Merge({OwnerKey(plan[0].log), PackMeta(Owner{plan[0].to, Epoch{1}}), ++revision_});
     }
@@ -106,6 +107,33 @@ TEST_F(LandingStreams, BusyNodesGetTheirOwnAndLaterOnesTakeThoseOver) {
       EXPECT_EQ(FirstLanderOf(Node(i)), Node(i));
     }
     EXPECT_LE(ExistingStreams(view_).size(), 2 + 8);
+  }
+}
+
+TEST_F(LandingStreams, ANodesTwoEndOnDifferentMachines) {
+  // The last has more streams than machines.
+  for (const auto& [nodes, machines] : {std::pair(3, 3), {12, 4}, {64, 64}, {180, 5}}) {
+    Start(nodes, 4096);
+    for (int i = 0; i < nodes; ++i) {
+      view_.members.at(Node(i)).machine = fmt::format("m{}", i % machines);
+      view_.members.at(Node(i)).up = i == 0;
+    }
+    CarryOut();
+    for (const bool busy : {false, true}) {
+      for (auto& [node, member] : view_.members) {
+        member.up = true;
+        member.busy = busy;
+      }
+      const size_t moves = CarryOut();
+      EXPECT_LT(moves, ExistingStreams(view_).size());
+      const auto machine_of = [&](LogId one) {
+        return view_.Find(view_.OwnerOf(one).node)->machine;
+      };
+      for (const auto& [node, member] : view_.members) {
+        const std::vector<LogId> streams = StreamsOfNode(view_, node);
+        ASSERT_NE(machine_of(streams.at(0)), machine_of(streams.at(1))) << nodes << " nodes";
+      }
+    }
   }
 }
 
