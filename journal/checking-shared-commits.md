@@ -47,3 +47,20 @@ And a late batch of one entry was always covered by the heir's first write. The 
 - Missed by all of these, and found by a tester: [one cut pair of nodes kept a log closed](bugs/heir-waits-for-a-lander-that-it-cannot-reach.md). Seeds demand progress only once every cut has healed.
 
 I also reported that `recover` would never create a named stream of which nothing is left. That was wrong: it already puts such a stream in doubt.
+
+## Models for the rules that came later
+
+Four rules were added as fixes, with no model. Each got a small model of its own, since adding them to `landing.pml` would have multiplied a search that must already be split.
+Two of them promise that news arrives, which is no plain invariant. So the faults end at some step, and the model checks the state in which nobody has anything left to do.
+
+| Model | States | Weakened rules | Of those, what the code did |
+| --- | ---: | ---: | --- |
+| `lost_stream.pml` | 311,240 | 6 | [Three](bugs/standby-forgets-or-misses-a-lost-stream.md) |
+| `recovered_streams.pml` | 344 | 6 | [Two](bugs/recovered-log-outruns-its-stream.md) |
+| `marks.pml` | 2,214 | 6 | None |
+| `own_grant.pml` with a third lander | 102,778 | 1 more | [That one](bugs/loss-accepted-below-full-width-is-forgotten.md) |
+
+The faults were seen while the invariants were being worded, and Spin confirmed them afterwards.
+
+One invariant was too strong at first: that a source's watermark covers nothing lost whenever the log has an owner. Spin refuted it.
+A source that hears nothing until after `accept-loss` keeps its old watermark until the standby answers a probe again. It confirms nothing new meanwhile, so the invariant was narrowed.

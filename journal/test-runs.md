@@ -338,7 +338,8 @@ Every test passed at least once, but no whole run was green. Both `test_a_crowd_
 A model ran seeds 10,001 to 15,000, which nobody had tried on that build. Two failed.
 
 - **14663: a stale answer.** Most of DR's disks go back to a backup, just after a heartbeat that no mark covered yet. The primary's log is handed on twice before DR's opens, and an heir does not know its predecessor's watermark.
-  So no witness is left, and DR's log opens two entries short. By the log, this is the lost tail that [the guarantees](../docs/guarantees.md) exclude, but the story does not excuse it.
+  So no witness is left, and DR's log opens two entries short. This is the lost tail that [the guarantees](../docs/guarantees.md) exclude, but the story does not excuse it.
+  A later trace confirmed that. Both entries came before any client started, so no key was lost. They were only in a stream, whose one true holder was off during its takeover.
 - **13889: "not sealed with k+m whole copies".** The extent was sealed at 2 s, a node's disk was wiped at 4.5 s, and the monitor complained at 8.5 s. It was [a real bug](bugs/scrub-passes-unsynced-bytes.md), and was fixed later.
 
 A recorder of clients, written by a model that wrote none of the server, found no violation in six runs of 45 s of faults on that build, with confirming users among the clients.

@@ -210,6 +210,11 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [Below full width, seconds of acknowledged keys gave errors](joined-run-hides-acknowledged-keys.md)
 - [A recovered standby served on after its stream turned out to have had more](recovered-standby-ignores-its-streams-witness.md)
 - [A source kept its watermarks though the standby had lost a stream](watermark-outlives-a-lost-stream.md)
+- [A stream forgot a loss that was accepted below full width](loss-accepted-below-full-width-is-forgotten.md)
+- [The dry run of `accept-loss --empty` did not say which logs it might empty](dry-run-hides-what-empty-may-drop.md)
+- [A standby's log could miss its stream's loss in three ways](standby-forgets-or-misses-a-lost-stream.md)
+- [A recovered log could serve without writes that its stream had found](recovered-log-outruns-its-stream.md)
+- [All of a site's streams could stay on one node](streams-gather-on-one-node.md)
 
 ## 13. A small fault of a disk was taken for a large one
 

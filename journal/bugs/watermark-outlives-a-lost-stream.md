@@ -6,6 +6,6 @@
 
 **Cause** A sink told its source only of its own log's loss, or of a grant that a lander had voided. A log whose takeover waited for a lost stream did neither. Nor did an open one whose streams were all lost.
 
-**Fix** A closed stream that has lost data answers a collection with its own kind of error. A takeover passes that on to the source. An open log that gets it from all of its streams closes, and so comes to the same place.
+**Fix** A closed stream that has lost data answers a collection with its own kind of error. A takeover passes that on to the source. An open log [voids its grant](standby-forgets-or-misses-a-lost-stream.md).
 
 **Test** `Landing.AWatermarkEndsWhenEveryStreamHasLostData`, which failed in both cases before.

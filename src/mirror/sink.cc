@@ -116,6 +116,9 @@ std::optional<SinkTime> Sink::Answer(const CheckIn& check_in) {
   NoteLag(check_in.lag_ms);
   if (check_in.time && open_log_.state().grant.term != TermId{})
     HearSource(open_log_, *check_in.time);
+  if (const std::string_view damage = open_log_.landed.WhyUnsound(); !damage.empty()) {
+    throw DamageAtPeer(damage);
+  }
   if (open_log_.entries.last() < check_in.confirmed) {
     open_log_.landed.Remind();
     Fail(Fault::kUnavailable, "the log lacks entries that have landed");

@@ -28,6 +28,7 @@
  *   FOUND_LATE        what a stream's takeover found still answers heirs once its lander is open
  *   FOUND_FOR_READS   it also answers an heir that will serve only reads
  *   LOSS_UNTOLD       a stream does not remember that it lost data (with LOSS)
+ *   LOSS_IN_MEMORY    only the lander that gave the data up does, as if it served only reads (with LOSS)
  *   OPEN_AFTER_LOSS   a grant forgets a stream's loss without storing first (with LOSS)
  *
  * Assumed, since takeover.pml checks it: a log or a stream is a register that only its newest owner can
@@ -114,7 +115,11 @@ active proctype Handoffs() {
   do
   :: d_step { claimed + 1 < OWNERS -> claimed++ }
   :: d_step { owner < claimed -> owner = claimed }
-  :: d_step { epoch + 1 < EPOCHS -> epoch++; held[epoch] = landed[0] }
+  :: d_step { epoch + 1 < EPOCHS -> epoch++; held[epoch] = landed[0];
+#ifdef LOSS_IN_MEMORY
+       lost_in = 0
+#endif
+     }
   :: d_step { opened < epoch -> opened = epoch }
 #ifdef LOSS
   :: d_step { epoch + 1 < EPOCHS -> epoch++; opened = epoch; landed[0] = 0;
@@ -190,6 +195,7 @@ proctype Pair(byte o; byte l) {
 #ifndef FOUND_FOR_READS
        must_store[o] = true;
 #endif
+       told[o] = told[o] || lost_in > since;
        /* With a torn stripe that will not stay. */
        pulled[o] = pulled[o] | held[l] | (Bit(committing[l - 1]) >> 1); heard[o] = heard[o] | 1 }
 #ifdef ABSORB_LATE

@@ -33,12 +33,13 @@ def test_weakened_grants_fail(defines):
 
 
 OWN_LOSS = "--model=own_grant STREAMS=1 GRANTS=1 LOSS"
+OWN_OLD_LOSS = f"{OWN_LOSS} POSITIONS=1 EPOCHS=3"
 OWN_HEDGES = "--model=own_grant EPOCHS=1 GRANTS=1"
 OWN_REGRANTS = "--model=own_grant EPOCHS=1 POSITIONS=1"
 OWN_HEIRS = "--model=own_grant POSITIONS=1 STREAMS=1 OWNERS=3"
 
 
-@pytest.mark.parametrize("defines", [OWN_LOSS, OWN_HEDGES, OWN_REGRANTS, OWN_HEIRS])
+@pytest.mark.parametrize("defines", [OWN_LOSS, OWN_OLD_LOSS, OWN_HEDGES, OWN_REGRANTS, OWN_HEIRS])
 def test_own_grants_hold(defines):
     assert "no property fails" in check(defines)
 
@@ -55,6 +56,7 @@ def test_own_grants_hold(defines):
         f"{OWN_LOSS} END_UNSTORED",
         f"{OWN_LOSS} LATE_RECEIPT",
         f"{OWN_LOSS} LOSS_UNTOLD",
+        f"{OWN_OLD_LOSS} LOSS_IN_MEMORY",
         f"{OWN_LOSS} OPEN_AFTER_LOSS",
         f"{OWN_HEDGES} ONE_STREAM",
         f"{OWN_LOSS} FOUND_LATE",

@@ -149,7 +149,8 @@ class Finder {
     if (old.doubt && !old.doubt->etcd_is_old) HeedDoubt(*old.doubt, snapshot);
     if (old.directory.holders.empty()) return;
     if (old.directory.id == directory) {
-      found_.pointer = {old.directory, old.ends, old.committed};
+      found_.pointer = old;
+      found_.pointer->doubt.reset();
       return;
     }
     found_.trace = "etcd knew of a later directory than any that is left";

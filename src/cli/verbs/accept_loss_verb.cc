@@ -1,4 +1,5 @@
 #include "cli/operate/given_up.h"
+#include "cli/operate/loss_request.h"
 #include "cli/operate/lost_streams.h"
 #include "cli/verbs/admin.h"
 #include "cli/verbs/verb.h"
@@ -15,8 +16,8 @@ class AcceptLossVerb : public Verb {
  public:
   void Declare(CLI::App& app) override {
     AddConfigOption(app, path_);
-    app.add_option("--log", log_, "Only this log");
-    app.add_flag("--empty", empty_,
+    app.add_option("--log", request_.log, "Only this log");
+    app.add_flag("--empty", request_.empty,
                  "Give up the whole of each log that needs it, or of the one that --log names");
     app.add_flag("--yes", yes_, "Confirm: acknowledged writes are given up for good");
   }
@@ -25,28 +26,17 @@ class AcceptLossVerb : public Verb {
     Admin admin(path_);
     std::vector<LogStatus> logs = admin.Run(admin.site().HeldLogs());
     if (logs.empty()) Fail(Fault::kUnavailable, "no node that holds a log answers; start them");
-    const std::set<LogId> waiting = log_ ? std::set<LogId>{} : WaitingForLostStreams(logs);
+    const std::set<LogId> waiting = request_.log ? std::set<LogId>{} : WaitingForLostStreams(logs);
     std::erase_if(logs, [this](const LogStatus& log) {
-      return !(log.has_lost || IsUnfilled(log)) || (log_ && *log_ != Raw(log.id));
+      return !(log.has_lost || IsUnfilled(log)) || (request_.log && *request_.log != Raw(log.id));
     });
     if (logs.empty()) {
       fmt::print("No log is waiting for lost data.\n");
       return kExitSuccess;
     }
     if (IsUnfilled(logs.front())) return GiveUpSeed(admin, logs.front().id);
-    for (const LogStatus& log : logs) {
-      const bool is_needless = LossOf(log) > std::max(log.remedy, AcceptedLoss::kTail);
-      fmt::print(
-          "Log {}: {}\n", Raw(log.id),
-          is_needless ? "it loses every key with --empty, which it does not need" : log.problem);
-      if (IsLandingStream(log.id) || admin.view().settings.KeptHistory().keep_ms == 0) continue;
-      fmt::print("  This drops {}.\n", LossOf(log) == AcceptedLoss::kWholeLog
-                                           ? "its history"
-                                           : "the part of its history that needs what is lost");
-    }
-    for (const LogId log : waiting) {
-      fmt::print("Log {}: its last writes may have been only in a stream that is lost\n", Raw(log));
-    }
+    const bool keeps_history = admin.view().settings.KeptHistory().keep_ms != 0;
+    fmt::print("{}", request_.Describe(logs, waiting, keeps_history));
     RequireYes();
 
     Outcomes outcomes;
@@ -73,10 +63,10 @@ class AcceptLossVerb : public Verb {
 
   void GiveUp(Admin& admin, const std::vector<LogStatus>& logs, Outcomes& outcomes) const {
     for (const LogStatus& log : logs) {
-      admin.Run(NoteGivenUp(admin.site(), log.id, LossOf(log)));
+      admin.Run(NoteGivenUp(admin.site(), log.id, request_.LossOf(log)));
     }
     const auto accept = [&](size_t i) {
-      return admin.CallOwner(AcceptLoss{logs[i].id, logs[i].epoch, LossOf(logs[i])});
+      return admin.CallOwner(AcceptLoss{logs[i].id, logs[i].epoch, request_.LossOf(logs[i])});
     };
     auto answers = admin.Run(Admin::ForEach<Position>("accept-loss", logs.size(), accept));
     for (size_t i = 0; i < logs.size(); ++i) {
@@ -91,7 +81,8 @@ class AcceptLossVerb : public Verb {
     std::vector<LogStatus> logs = admin.Run(admin.site().HeldLogs());
     std::erase_if(logs, [&](const LogStatus& log) {
       const auto before = std::ranges::find(tried, log.id, &LogStatus::id);
-      return before == tried.end() || !log.has_lost || LossOf(log) <= LossOf(*before);
+      return before == tried.end() || !log.has_lost ||
+             request_.LossOf(log) <= request_.LossOf(*before);
     });
     return logs;
   }
@@ -102,8 +93,8 @@ class AcceptLossVerb : public Verb {
 
   // Any standby's logs begin so, and only the operator knows that no source will come.
   bool IsUnfilled(const LogStatus& log) const {
-    return empty_ && log_ && log.open && !log.has_lost && !IsLandingStream(log.id) &&
-           log.role != Role::kPrimary && (log.seeding || log.last == 0);
+    return request_.empty && request_.log && log.open && !log.has_lost &&
+           !IsLandingStream(log.id) && log.role != Role::kPrimary && (log.seeding || log.last == 0);
   }
 
   int GiveUpSeed(Admin& admin, LogId log) const {
@@ -115,15 +106,8 @@ class AcceptLossVerb : public Verb {
     return kExitSuccess;
   }
 
-  // One log's advice to use --empty must not cost another its keys.
-  AcceptedLoss LossOf(const LogStatus& log) const {
-    const bool empties = empty_ && (log_ || log.remedy == AcceptedLoss::kWholeLog);
-    return empties ? AcceptedLoss::kWholeLog : AcceptedLoss::kTail;
-  }
-
   std::string path_;
-  std::optional<uint32_t> log_;
-  bool empty_ = false;
+  LossRequest request_;
   bool yes_ = false;
 };
 

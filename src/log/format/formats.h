@@ -57,7 +57,10 @@ struct Pointer {
   std::optional<Ends> ends;
   Position committed = 0;  // The log may never be found to end before this.
   std::optional<Doubt> doubt;
-  HARBOR_FIELDS(directory, ends, committed, doubt);
+  // Of a landing stream that was taken over for reads, which writes no directory. So whatever one
+  // lander has told an heir of these, every later one tells too.
+  Mishaps mishaps;
+  HARBOR_FIELDS(directory, ends, committed, doubt, mishaps);
 };
 
 constexpr uint8_t kStripeFormatVersion = 1;

@@ -26,12 +26,14 @@ struct Grant {
   GrantId id;
   TermId term{};
   std::vector<LogId> streams;  // Empty if there is no grant.
-  // Of an own grant: for each stream, an epoch before which none of its landers took a batch of it.
+  // For each stream, an epoch before which none of its landers took a batch of it. Empty in the
+  // grants of 0.3.0.
   std::vector<Epoch> since;
 
   bool is_own() const { return !streams.empty() && term == TermId{}; }
   bool Names(LogId stream) const { return std::ranges::count(streams, stream) > 0; }
   Epoch Since(LogId stream) const {
+    if (since.empty()) return {};
     return since.at(std::ranges::find(streams, stream) - streams.begin());
   }
   explicit operator bool() const { return !streams.empty(); }
@@ -47,6 +49,9 @@ struct Mishaps {
 
   Mishaps After(Epoch epoch) const {
     return {lost_in > epoch ? lost_in : Epoch{}, doubted_in > epoch ? doubted_in : Epoch{}};
+  }
+  Mishaps With(const Mishaps& other) const {
+    return {std::max(lost_in, other.lost_in), std::max(doubted_in, other.doubted_in)};
   }
   bool operator==(const Mishaps&) const = default;
   HARBOR_FIELDS(lost_in, doubted_in);

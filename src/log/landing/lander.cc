@@ -41,12 +41,6 @@ Task<std::unique_ptr<Lander>> Lander::Open(LogContext& context, Repairer& repair
     co_await lander->TryToComplete(taken.unsure);
     lander->tasks_.Spawn(lander->KeepCompleting(taken.unsure));
   }
-  if (context.consent()) {
-    // Which logs it served is lost too.
-    for (uint32_t log = 0; log < lander->state().settings.logs; ++log) {
-      lander->Void(LogId{log});
-    }
-  }
   lander->tasks_.Spawn(lander->RemindOwners());
   if (context.writable()) {
     lander->tasks_.Spawn(lander->CommitBatches());

@@ -23,6 +23,7 @@ class GrantRequests {
   // It opens the grant if that is `live` and the lander is proven, and otherwise closes it.
   Collect For(LogId stream, bool live, Duration remind);
   void NoteLander(LogId stream, Epoch epoch) { heard_[stream] = epoch; }
+  Epoch LanderOf(LogId stream) const { return heard_.at(stream); }
   // Whether the one that the view has is up, and has answered.
   bool HasHeardLanderOf(LogId stream) const;
   // Proves ownership if there are new landers. Yields whether the grant may now open at any.

@@ -27,6 +27,12 @@ Task<> Finish(Task<T> task) {
   co_await task;
 }
 
+// A stream that has lost data fails until an operator accepts that, and remembers it afterwards.
+bool Voids(Result<Collected>& answer, const Grant& grant, LogId stream) {
+  if (!answer.ok()) return answer.Is(Fault::kCorrupt);
+  return answer->is_void || answer->mishaps.lost_in > grant.Since(stream);
+}
+
 }  // namespace
 
 LandedEntries::LandedEntries(LogContext& context, Directory& directory, LogEntries& entries,
@@ -42,7 +48,7 @@ LandedEntries::LandedEntries(LogContext& context, Directory& directory, LogEntri
       catching_up_([this] { return CatchUpOnce(); }),
       scope_(context.CloseOnError()) {
   scope_.Spawn(Run());
-  if (context.writable()) scope_.Spawn(RevokeWhenDue());
+  scope_.Spawn(RevokeWhenDue());
 }
 
 Task<> LandedEntries::CatchUp() {
@@ -146,18 +152,22 @@ bool LandedEntries::MayLand() const {
          !applier_.IsFarBehind();
 }
 
-// Than a new grant would, since the site has grown or shrunk.
+// Than a new grant would, since the site has grown or shrunk, or its streams have met on a machine.
 bool LandedEntries::NamesOtherStreams() const {
   return granted_for_ &&
          grant().streams != SharedStreamsFor(context_.cluster.view(), *granted_for_);
 }
 
 Task<> LandedEntries::RevokeWhenDue() {
-  for (std::pair<GrantId, uint64_t> found_fit;;) {
+  for (std::tuple<GrantId, uint64_t, NodeId, NodeId> found_fit;;) {
     co_await suspicion_.Wait(NextTick(kGrantRetryInterval));
     if (!grant() || grant().is_own()) continue;
     if (MayLackALander()) Remind();
-    const std::pair present(grant().id, context_.cluster.members_version());
+    if (!context_.writable()) continue;
+    const View& view = context_.cluster.view();
+    const std::tuple present(grant().id, context_.cluster.members_version(),
+                             view.OwnerOf(grant().streams.front()).node,
+                             view.OwnerOf(grant().streams.back()).node);
     if (MayLand() && (present == found_fit || !NamesOtherStreams())) {
       found_fit = present;
       continue;
@@ -199,6 +209,9 @@ Task<> LandedEntries::MakeGrant(NodeId sender, std::vector<LogId> streams) {
   if (grant() || !MayGrant()) co_return;
   const DirectoryState& state = directory_.state();
   Grant made{requests_.next_id(), state.history.terms.back().id, std::move(streams)};
+  for (const LogId stream : made.streams) {
+    made.since.push_back(requests_.LanderOf(stream));
+  }
   granted_for_ = sender;
   co_await directory_.Commit({.grant = std::move(made)}).Get();
   reminded_ = true;
@@ -224,20 +237,16 @@ Task<bool> LandedEntries::CollectFrom(std::vector<LogId> streams, Round round) {
   }
   size_t answered = 0;
   size_t open = 0;
-  size_t lost = 0;
   std::vector<Chunk> pool;
   while (auto answer = co_await answers.Next()) {
     if (answer->result.Is(Fault::kFenced)) *answer->result;
-    // No lander is left to void the grant. The takeover tells the source instead.
-    if (answer->result.Is(Fault::kCorrupt) && ++lost == streams.size() && asked &&
-        !asked.is_own()) {
-      CloseLog(answer->result.error());
+    if (asked && !asked.is_own() && Voids(answer->result, asked, streams[answer->tag])) {
+      voided_ = std::max(voided_, asked.id);
     }
     if (!answer->result.ok()) continue;
     Collected& collected = *answer->result;
     ++answered;
     open += collected.open ? 1 : 0;
-    if (collected.is_void && asked && !asked.is_own()) voided_ = std::max(voided_, asked.id);
     requests_.NoteLander(streams[answer->tag], collected.context);
     context_.unsure.NoteAnswer(streams[answer->tag], collected.context, collected.unsure);
     std::ranges::move(collected.chunks, std::back_inserter(pool));

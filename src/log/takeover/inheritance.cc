@@ -86,8 +86,10 @@ Task<Look> LookFurther(LogContext& context, Intent intent, const AskPeers& ask_p
   // Only now, since a source may still be landing entries.
   if (!is_own) co_await CollectLanded(context, intent, search.found);
   look.found = std::move(search.found);
-  if (!search.vouched && IsLandingStream(context.claim.log())) {
-    look.found.state.mishaps.doubted_in = context.claim.epoch();
+  if (IsLandingStream(context.claim.log())) {
+    Mishaps& mishaps = look.found.state.mishaps;
+    mishaps = mishaps.With(UnpackMeta<Pointer>(context.claim.pointer()).mishaps);
+    if (!search.vouched) mishaps.doubted_in = context.claim.epoch();
   }
 
   Evidence& evidence = look.evidence;

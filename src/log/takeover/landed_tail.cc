@@ -1,6 +1,7 @@
 #include "log/takeover/landed_tail.h"
 
 #include "log/commit/collection.h"
+#include "log/takeover/recovered_streams.h"
 
 namespace harbor {
 namespace {
@@ -41,6 +42,8 @@ Standing::Searching SearchAwaiting(const std::map<LogId, std::optional<Error>>& 
 Task<StreamsWord> CollectLanded(LogContext& context, Intent intent, Inheritance& found) {
   const DirectoryState& state = found.state;
   const Position stored = SureEnd(found);
+  const bool stores_all = state.grant.is_own() && intent == Intent::kWrite &&
+                          !IsJustRecovered(*found.pointer, context.claim.epoch());
   std::map<LogId, std::optional<Error>> awaited;  // With what each last said.
   Gather<Collected> answers;
   for (const LogId stream : state.grant.streams) {
@@ -51,7 +54,7 @@ Task<StreamsWord> CollectLanded(LogContext& context, Intent intent, Inheritance&
                           .close = state.grant.is_own(),
                           .linearizable = true,
                           .shown = stored,
-                          .stores_all = state.grant.is_own() && intent == Intent::kWrite,
+                          .stores_all = stores_all,
                           .since = state.grant.is_own() ? state.grant.Since(stream) : Epoch{}};
     const auto note = [&said = awaited[stream]](const Error& error) { said = error; };
     answers.Add(Raw(stream), CollectAndReport(context.cluster, request, note));
@@ -63,6 +66,7 @@ Task<StreamsWord> CollectLanded(LogContext& context, Intent intent, Inheritance&
       Collected& collected = *answer->result;
       const auto stream = static_cast<LogId>(answer->tag);
       awaited.erase(stream);
+      found.streams_write &= collected.writable;
       context.unsure.NoteAnswer(stream, collected.context, collected.unsure);
       if (state.grant.is_own()) Weigh(word, state.grant, stream, collected);
       std::ranges::move(collected.chunks, std::back_inserter(pool));

@@ -12,6 +12,7 @@ constexpr size_t kMaxPointerBytes = 1400 * kKiB;
 // Later takeovers will demand all that it covers, so etcd must have what the holders may lose.
 Task<> RecordEnd(LogContext& context, const Inheritance& found) {
   Pointer pointer = *found.pointer;
+  pointer.mishaps = found.state.mishaps;
   const Position last = found.state.SealedEnd().position;
   if (!found.last_is_unsure && IsWhole(found.state, last)) {
     pointer.committed = std::max(pointer.committed, last);
@@ -41,13 +42,14 @@ Task<TakenOver> OpenForReads(LogContext& context, Inheritance found, std::set<In
   if (!found.pointer || found.state.rewind_to) {
     Fail(Fault::kUnavailable, "too few nodes are up to write a stripe");
   }
-  co_await RecordEnd(context, found);
+  // These come first, since recording the end removes the doubt that an operator has accepted.
   co_await AnnounceAcceptedLoss(context);
+  RecordLossOfStream(context, /*is_new=*/false, found.state);
+  co_await RecordEnd(context, found);
   context.standing.BecomeReadOnly();
   DirectoryState& state = found.state;
   const Position last = state.SealedEnd().position;
   state.DropTermsAfter(found.end());
-  RecordLossOfStream(context, /*is_new=*/false, state);
   TakenOver taken;
   const bool lands = IsLandingStream(context.claim.log());
   if (lands && found.last_is_unsure) {

@@ -25,7 +25,7 @@ Task<std::optional<std::string>> FindDoubtedStream(Cluster& cluster, const Linea
     const MetaStore::Record held = (co_await cluster.Commit(read)).got.at(0);
     if (held.value.empty() || held.check == MetaStore::Check::kFailed) continue;
     const std::optional<Pointer::Doubt> doubt = UnpackMeta<Pointer>(held.value).doubt;
-    if (doubt && doubt->witness) co_return fmt::format("log {}: {}", Raw(stream), doubt->reason);
+    if (doubt) co_return fmt::format("log {}: {}", Raw(stream), doubt->reason);
   }
   co_return std::nullopt;
 }

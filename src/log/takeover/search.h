@@ -17,6 +17,7 @@ struct Inheritance {
   bool last_is_unsure = false;       // That stripe is not known to bear the loss of m more disks.
   std::vector<Chunk> landed;         // What follows in the landing streams of its grant.
   Position landed_through = 0;       // So far those streams have an unsure stripe's entries too.
+  bool streams_write = true;         // So their ends are in directories of their own epochs.
   std::vector<Holder> copies;        // Of the directory, and of the open and spare extents.
   CopyId last_extent;                // The later of those two.
 

@@ -3,6 +3,7 @@
 #include "log/directory/loss.h"
 #include "log/takeover/decision.h"
 #include "log/takeover/new_term.h"
+#include "log/takeover/recovered_streams.h"
 #include "log/takeover/witnesses.h"
 
 namespace harbor {
@@ -68,6 +69,9 @@ Task<TakenOver> TakeOver(LogContext& context, AskPeers ask_peers,
   co_await AwaitConsentIfUnfilled(context, found.state);
   if (on_found && hoped_for == Intent::kWrite) on_found(found);
   if (Writer first = co_await FirstExtent(context, opening)) {
+    if (!found.streams_write && IsJustRecovered(*found.pointer, context.claim.epoch())) {
+      Fail(Fault::kUnavailable, "its landing streams serve only reads so far");
+    }
     co_return co_await OpenForWrites(context, std::move(found), std::move(first));
   }
   if (hoped_for == Intent::kWrite) {

@@ -297,8 +297,7 @@ Task<Inheritance> InheritUnlessInDoubt(LogContext& context, Intent intent, AskPe
   co_await AwaitRecoveredStreams(context, ancestors);
   // An operator who accepts a loss gives up whatever went beyond.
   const bool may_have_missed =
-      found.pointer && !context.consent() &&
-      GenerationOf(pointer.directory.id.epoch) < GenerationOf(context.claim.epoch());
+      found.pointer && !context.consent() && IsJustRecovered(pointer, context.claim.epoch());
   if (may_have_missed) {
     ancestors.back().recovered_through = found.last_extent.serial;
     ancestors.back().recovered_streams = found.state.grant.streams;

@@ -1,5 +1,6 @@
 // More than m disks lose a part of a landing stream that a primary's logs commit in.
 
+#include "cli/operate/loss_request.h"
 #include "cli/operate/lost_streams.h"
 #include "mirror/messages.h"
 #include "testkit/simulator/lost_extents.h"
@@ -70,6 +71,38 @@ TEST_P(LostStream, IsNoticedByEachLogThatItServed) {
   }
 }
 
+TEST_P(LostStream, MayHideThatALogNeedsEmptyingAndTheDryRunSaysSo) {
+  Plan plan = WithSpareNodes(3);
+  plan.every_value_bytes = 8 * kKiB;
+  Start(plan);
+  scenario_->Write(20);
+  scenario_->Checkpoint(site());
+  const DirectoryState state = StateOf(*scenario_, site());
+  const CopyId extent = OpenExtentOf(streams_[0]).id;
+  scenario_->Write();
+  WriteToStream();
+  Lose(site(), extent);
+  for (const auto& [name, file] : state.files) {
+    for (const CopyId& table : file.extents) {
+      Lose(site(), table);
+    }
+  }
+  scenario_->RunFor(20s);
+  harbor::Site console("primary", site().admin().network(), site().admin().meta());
+  const std::set<LogId> waiting = WaitingForLostStreams(*scenario_->Attempt(console.HeldLogs()));
+  ASSERT_EQ(waiting, std::set{kLog});
+  for (const bool empty : {true, false}) {
+    const std::string said = LossRequest{empty}.Describe({}, waiting, /*keeps_history=*/true);
+    EXPECT_EQ(said.find("--empty drops all of it") != std::string::npos, empty) << said;
+    EXPECT_NE(said.find("history"), std::string::npos) << said;
+  }
+
+  ASSERT_TRUE(Accept(*scenario_, site(), streams_[0], AcceptedLoss::kTail).ok());
+  site().ledger(kLog).Fork(Epoch{}, grants().StoredThrough(kLog));
+  EXPECT_TRUE(Accept(*scenario_, site(), kLog, AcceptedLoss::kTail).Is(Fault::kRefused));
+  EXPECT_EQ(LossRequest{true}.LossOf(FindLost(site(), kLog).value()), AcceptedLoss::kWholeLog);
+}
+
 TEST_P(LostStream, StopsALogThatNoMarkWouldStop) {
   Start(WithSpareNodes(3));
   scenario_->Checkpoint(site());
@@ -109,6 +142,30 @@ TEST_P(LostStream, ThatLeftNoTraceNorMarkIsNoticedByAPeer) {
     return Fate{.lost = message.method == Probe::kMethod};
   };
   ExpectLost(kLog, fmt::format("knows that {} was committed", last));
+}
+
+// On `3x`, a takeover below full width would wait for the nodes that are off.
+using LostWideStream = LostStream;
+INSTANTIATE_TEST_SUITE_P(Wide, LostWideStream, testing::Values(Code{10, 4}));
+
+TEST_P(LostWideStream, ThatIsAcceptedBelowFullWidthStopsItsLogsLater) {
+  Start(WithSpareNodes(0));
+  const Images backup = ImagesOfAll();
+  site().etcd().down = true;
+  WriteToStream();
+  RestartWith(backup);
+  site().nodes()[0].machine.LosePower();
+  auto pointer = UnpackMeta<Pointer>(site().etcd().Get(PointerKey(streams_[0])).value);
+  pointer.doubt = {"`recover` missed some writes"};
+  site().etcd().Apply({.put = {{PointerKey(streams_[0]), PackMeta(pointer)}}});
+  ASSERT_TRUE(Accept(*scenario_, site(), streams_[0], AcceptedLoss::kTail).ok());
+  // A second takeover for reads must pass it on.
+  site().Boot(LanderOf(streams_[0]));
+  scenario_->RunFor(20s);
+  EXPECT_NE(site().Owner(streams_[0]), nullptr);
+  EXPECT_EQ(site().Owner(kLog), nullptr);
+  RestartWith({});
+  ExpectLost(kLog, fmt::format("stream {}", Raw(streams_[0])));
 }
 
 // The site is so large that the log has holders that the stream has not.

@@ -105,6 +105,20 @@ TEST(Landing, WithBothLandersSilentTheSinkTakesTheBatches) {
   scenario.Finish();
 }
 
+TEST(Landing, StreamsThatHaveMetOnOneNodeArePartedAgain) {
+  Scenario scenario(QuietPair());
+  Site& dr = scenario.dr();
+  AwaitLanding(scenario);
+  const LogId second{kFirstLandingStream + 1};
+  const Owner joined{dr.Owner(kFirstStream)->id(), Epoch{Raw(dr.view().OwnerOf(second).epoch) + 1}};
+  dr.etcd().Apply({.put = {{OwnerKey(second), PackMeta(joined)}}});
+  scenario.RunFor(5s);
+  ASSERT_NE(dr.Owner(second), nullptr);
+  EXPECT_NE(dr.Owner(second), dr.Owner(kFirstStream));
+  AwaitLanding(scenario);
+  scenario.Finish();
+}
+
 TEST(Landing, AReadHasWhatOnlyALanderHolds) {
   Scenario scenario(QuietPair());
   AwaitLanding(scenario);
@@ -144,6 +158,14 @@ TEST(Landing, WhatLandedIsKeptWhenALossAfterItIsAccepted) {
   EXPECT_EQ(scenario.ReadAll(dr), last);
 }
 
+// Its next owner finds it shorter than its mark.
+void CrashAndLoseEnd(Site& site, LogId stream) {
+  site.node(site.view().OwnerOf(stream).node).machine.Crash();
+  auto pointer = UnpackMeta<Pointer>(site.etcd().Get(PointerKey(stream)).value);
+  pointer.committed += 1000;
+  site.etcd().Apply({.put = {{PointerKey(stream), PackMeta(pointer)}}});
+}
+
 TEST(Landing, AWatermarkEndsWhenEveryStreamHasLostData) {
   for (const bool sink_moves : {true, false}) {
     SCOPED_TRACE(sink_moves);
@@ -154,15 +176,67 @@ TEST(Landing, AWatermarkEndsWhenEveryStreamHasLostData) {
     Node& sink = scenario.Owner(dr);
     for (const DirectoryState state = StateOf(scenario, dr); LogId stream : state.grant.streams) {
       ASSERT_NE(dr.Owner(stream), &sink);
-      dr.Owner(stream)->machine.Crash();
-      auto pointer = UnpackMeta<Pointer>(dr.etcd().Get(PointerKey(stream)).value);
-      pointer.committed += 1000;
-      dr.etcd().Apply({.put = {{PointerKey(stream), PackMeta(pointer)}}});
+      CrashAndLoseEnd(dr, stream);
     }
     if (sink_moves) dr.Boot(sink);
     scenario.RunFor(20s);
     EXPECT_EQ(scenario.Watermark(), std::nullopt) << scenario.Describe();
   }
+}
+
+TEST(Landing, AWatermarkEndsWhenOneStreamHasLostDataAndTheOtherIsSilent) {
+  Scenario scenario(QuietPair());
+  Site& dr = scenario.dr();
+  AwaitLanding(scenario);
+  LandUncollected(scenario);
+  const std::vector<LogId> streams = StateOf(scenario, dr).grant.streams;
+  scenario.intercept = [&](const Message& message) {
+    return Fate{.lost = IsRequest(message, Collect::kMethod) &&
+                        Unpack<Collect>(message.request).stream == streams[1]};
+  };
+  CrashAndLoseEnd(dr, streams[0]);
+  scenario.RunFor(5s);
+  scenario.Write();
+  scenario.RunFor(20s);
+  EXPECT_EQ(scenario.Watermark(), std::nullopt) << scenario.Describe();
+}
+
+TEST(Landing, AWatermarkEndsWhenStreamsLoseDataBelowFullWidth) {
+  Scenario scenario(QuietPair(kWide, 14));
+  Site& dr = scenario.dr();
+  AwaitLanding(scenario);
+  const std::vector<LogId> streams = StateOf(scenario, dr).grant.streams;
+  scenario.Owner(dr).machine.Crash();
+  scenario.RunFor(20s);
+  ASSERT_NE(scenario.Watermark(), std::nullopt);
+  for (const LogId stream : streams) {
+    Node& lander = *dr.Owner(stream);
+    ASSERT_NE(&lander, &scenario.Owner(dr));
+    CrashAndLoseEnd(dr, stream);
+    dr.Boot(lander);
+  }
+  scenario.Write();
+  scenario.RunFor(20s);
+  EXPECT_EQ(scenario.Watermark(), std::nullopt) << scenario.Describe();
+}
+
+TEST(Landing, AGrantEndsThoughEveryLanderThatKnewOfALossHasRestarted) {
+  Scenario scenario(QuietPair());
+  Site& dr = scenario.dr();
+  AwaitLanding(scenario);
+  const Grant grant = StateOf(scenario, dr).grant;
+  scenario.intercept = [](const Message& message) {
+    return Fate{.lost = IsRequest(message, Collect::kMethod)};
+  };
+  CrashAndLoseEnd(dr, grant.streams[0]);
+  ASSERT_TRUE(Accept(scenario, dr, grant.streams[0], AcceptedLoss::kTail).ok());
+  for (const LogId stream : grant.streams) {
+    dr.Boot(*dr.Owner(stream));
+  }
+  scenario.intercept = nullptr;
+  scenario.RunFor(10s);
+  AwaitLanding(scenario);
+  EXPECT_GT(StateOf(scenario, dr).grant.id, grant.id);
 }
 
 TEST(Landing, WhatLandedIsReadBelowFullWidth) {

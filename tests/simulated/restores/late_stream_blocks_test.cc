@@ -2,6 +2,7 @@
 // and is off during `recover`.
 
 #include "mirror/messages.h"
+#include "storage/blocks/messages.h"
 #include "testkit/simulator/lost_extents.h"
 #include "testkit/simulator/operator.h"
 #include "testkit/simulator/stream_commit_fixture.h"
@@ -24,14 +25,10 @@ Position RecoverAndMeetLaterBlocks(Scenario& scenario, Site& site, LogId stream,
   for (int i = 0; i < 60; ++i) {
     write();
   }
-  Node* late = nullptr;
-  for (const Extent& extent : {*known.state.open, *known.state.spare}) {
-    for (const Holder& holder : extent.holders) {
-      if (std::ranges::count(known.self.holders, holder.node, &Holder::node) > 0) continue;
-      late = &site.node(holder.node);
-    }
-  }
-  HARBOR_CHECK(late != nullptr);
+  const DirectoryState now = scenario.Attempt(ReadDirectory(site, stream))->state;
+  const Extent later = now.extents.at(now.segments.back().extent);
+  HARBOR_CHECK(later.id > known.state.spare->id);
+  Node* late = &site.node(later.holders[1].node);
 
   for (Site& each : scenario.sites()) {
     for (Node& node : each.nodes()) {
@@ -73,6 +70,73 @@ TEST_P(LateStreamBlocks, StopTheLogsThatOpenedWithoutThem) {
   EXPECT_GE(scenario_->ReadAll(site()), kept);
 }
 
+// Here k disks stay true, so the stripe decodes once the last of them is back.
+TEST_P(LateStreamBlocks, ReachTheLogIfItsStreamHasNotGoneOn) {
+  Start(WithSpareNodes(9));
+  const LogId stream = streams_[0];
+  std::vector<Node*> holders = HoldersOf(stream);
+  std::ranges::partition(holders, [&](Node* node) { return node != &LanderOf(stream); });
+  const size_t k = OpenExtentOf(stream).code.k;
+  Node* late = holders[k - 1];
+  std::map<Node*, sim::Drive::Image> past;
+  for (Node* node : std::span(holders).subspan(k)) {
+    past[node] = node->machine.drive().SyncedImage();
+  }
+  const Position last = WriteToStream();
+  scenario_->RunFor(100ms);
+  CutAllPower();
+  site().etcd().Wipe();
+  for (Node& node : site().nodes()) {
+    if (&node == late) continue;
+    if (past.contains(&node)) node.machine.drive().Restore(past.at(&node));
+    site().Boot(node);
+  }
+  scenario_->intercept = [stream](const Message& message) {
+    return Fate{.lost = message.method == AppendBlocks::kMethod &&
+                        Unpack<AppendBlocks>(message.request).copy.log == stream};
+  };
+  scenario_->RunFor(3s);
+  *scenario_->Attempt(Operator(*scenario_).Recover(site(), ListedNodes(site())));
+  EXPECT_FALSE(scenario_->RunUntil([&] { return site().Owner(kLog) != nullptr; }, 10s));
+
+  site().Boot(*late);
+  scenario_->RunFor(3s);
+  site().Boot(LanderOf(stream));
+  scenario_->intercept = nullptr;
+  EXPECT_GE(scenario_->ReadAll(site()), last);
+}
+
+// A second `recover` leaves such a doubt if the witness is off again.
+TEST_P(LateStreamBlocks, StopTheLogThoughTheDoubtNamesThemNoLonger) {
+  Start(WithSpareNodes(9));
+  CutAllPower();
+  site().etcd().Wipe();
+  // With a new grant, the log would wait for the stream anyway.
+  scenario_->intercept = [](const Message& message) {
+    return Fate{.lost = message.method == Collect::kMethod &&
+                        !Unpack<Collect>(message.request).linearizable};
+  };
+  site().BootStopped();
+  scenario_->RunFor(3s);
+  *scenario_->Attempt(Operator(*scenario_).Recover(site(), ListedNodes(site())));
+  scenario_->Owner(site());
+  scenario_->RunFor(3s);
+  ASSERT_FALSE(grants().GrantOf(kLog));
+
+  CutAllPower();
+  const LogId stream = streams_[0];
+  auto pointer = UnpackMeta<Pointer>(site().etcd().Get(PointerKey(stream)).value);
+  pointer.doubt = {.reason = "`recover` missed some writes",
+                   .witness = CopyId{stream, Epoch{9}, 1, StreamKind::kDirectory}};
+  site().etcd().Apply({.put = {{PointerKey(stream), PackMeta(pointer)}}});
+  site().BootStopped();
+  scenario_->RunFor(5s);
+  *scenario_->Attempt(Operator(*scenario_).Recover(site(), ListedNodes(site()), /*force=*/true));
+  scenario_->RunFor(20s);
+  EXPECT_TRUE(FindLost(site(), stream));
+  EXPECT_EQ(site().Owner(kLog), nullptr);
+}
+
 TEST_P(LateStreamBlocks, StopAStandbysLogsToo) {
   Plan plan = SlowToStore(MakePlan(Topology::kPair, GetParam()));
   plan.sites[1].nodes = 30;
@@ -91,6 +155,10 @@ TEST_P(LateStreamBlocks, StopAStandbysLogsToo) {
     write();
     scenario.RunFor(500ms);
   }
+  scenario.intercept = [&](const Message& message) {
+    return Fate{.lost = message.method == Land::kMethod &&
+                        Unpack<Land>(message.request).stream != stream};
+  };
   RecoverAndMeetLaterBlocks(scenario, dr, stream.value(), write);
   EXPECT_EQ(dr.Owner(kLog), nullptr);
 

@@ -1,0 +1,39 @@
+#include "cli/operate/loss_request.h"
+
+#include "cluster/members/landing_streams.h"
+
+namespace harbor {
+
+// One log's advice to use --empty must not cost another its keys.
+AcceptedLoss LossRequest::LossOf(const LogStatus& status) const {
+  const bool empties = empty && (log || status.remedy == AcceptedLoss::kWholeLog);
+  return empties ? AcceptedLoss::kWholeLog : AcceptedLoss::kTail;
+}
+
+std::string LossRequest::Describe(std::span<const LogStatus> lost, const std::set<LogId>& waiting,
+                                  bool keeps_history) const {
+  std::string text;
+  const auto add = [&](LogId id, std::string_view problem, AcceptedLoss loss) {
+    const bool empties = loss == AcceptedLoss::kWholeLog;
+    // A log looks at its tables only once its end is settled.
+    const bool may_empty = empty && !empties && !IsLandingStream(id);
+    text += fmt::format(
+        "Log {}: {}{}\n", Raw(id), problem,
+        may_empty ? ". If too little of it turns out to be left, --empty drops all of it" : "");
+    if (IsLandingStream(id) || !keeps_history) return;
+    text += empties ? "  This drops its history.\n"
+                    : "  This drops the part of its history that needs what is lost.\n";
+  };
+  for (const LogStatus& one : lost) {
+    const bool is_needless = LossOf(one) > std::max(one.remedy, AcceptedLoss::kTail);
+    add(one.id,
+        is_needless ? "it loses every key with --empty, which it does not need" : one.problem,
+        LossOf(one));
+  }
+  for (const LogId id : waiting) {
+    add(id, "its last writes may have been only in a stream that is lost", AcceptedLoss::kTail);
+  }
+  return text;
+}
+
+}  // namespace harbor

@@ -1,0 +1,21 @@
+#pragma once
+
+// What one run of `accept-loss` gives up, and how it says so beforehand. No I/O.
+
+#include <set>
+
+#include "node/status_messages.h"
+
+namespace harbor {
+
+struct LossRequest {
+  bool empty = false;
+  std::optional<uint32_t> log;  // Only this one.
+
+  AcceptedLoss LossOf(const LogStatus& status) const;
+  // Lines that name the most that each log can lose. The `waiting` ones wait for lost streams.
+  std::string Describe(std::span<const LogStatus> lost, const std::set<LogId>& waiting,
+                       bool keeps_history) const;
+};
+
+}  // namespace harbor

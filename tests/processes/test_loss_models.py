@@ -1,0 +1,29 @@
+"""The rules by which a loss is noticed hold in Spin, and each weakening of them fails."""
+
+import pytest
+
+from test_model import check
+
+BROKEN_BY = {
+    ("lost_stream", "never_reopens"): "VOID_IN_MEMORY",
+    ("lost_stream", "all_closed"): "NO_VOID",
+    ("lost_stream", "watermark_ends"): "ALL_STREAMS WRITERS_ONLY MUTE_HEIR MUTE_OWNER",
+    ("marks", "only_owner"): "NO_OWNER ANY_CONTENTS CLAIM_STAYS",
+    ("marks", "never_back"): "NO_POINTER FIRST_ONLY",
+    ("marks", "is_marked"): "TRUST_REPLY",
+    ("recovered_streams", "loss_is_heeded"):
+        "NO_WATCH NO_CHECK OWN_ONLY FIRST_ONLY WITNESS_ONLY LOG_FIRST",
+}
+
+
+@pytest.mark.parametrize("model", ["lost_stream", "marks", "recovered_streams"])
+def test_noticing_a_loss_holds(model):
+    assert "no property fails" in check(f"--model={model}")
+
+
+@pytest.mark.parametrize(
+    "model, broken, weakening",
+    [(*case, weakening) for case, names in BROKEN_BY.items() for weakening in names.split()],
+)
+def test_weakened_noticing_fails(model, broken, weakening):
+    assert f"{broken} fails" in check(f"--model={model} {weakening}")
