@@ -3,8 +3,6 @@
 import os
 import random
 
-import pytest
-
 from harness import wait_until
 
 MIB = 2**20
