@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/members/retry_pause.h"
 #include "core/runtime/promise.h"
 #include "log/commit/relayed_collect.h"
 
@@ -67,6 +68,7 @@ Task<Collected> CollectUntilAnswered(Cluster& cluster, Collect request) {
 
 Task<Collected> CollectAndReport(Cluster& cluster, Collect request,
                                  std::function<void(const Error&)> on_failure) {
+  const Instant began = Now();
   for (std::optional<NodeId> relay;;) {
     const Owner lander = cluster.view().OwnerOf(request.stream);
     const Epoch asked = lander.epoch;
@@ -78,8 +80,9 @@ Task<Collected> CollectAndReport(Cluster& cluster, Collect request,
     }
     if (answer.ok() || answer.Is(Fault::kFenced)) co_return std::move(*answer);
     on_failure(answer.error());
-    if (cluster.view().OwnerOf(request.stream).epoch == asked) {
-      co_await cluster.changed().WaitFor(kRetryInterval);
+    const Instant again = Now() + RetryPause(cluster.settings(), kRetryInterval, Now() - began);
+    while (cluster.view().OwnerOf(request.stream).epoch == asked && Now() < again) {
+      co_await cluster.changed().Wait(again);
     }
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <deque>
 #include <map>
 
 #include "core/base/types.h"
@@ -22,12 +23,16 @@ class ArrivalsOf {
     Beat& beat = beats_.try_emplace(writer, Beat{now}).first->second;
     beat.gap += (std::min<Duration>(now - beat.last, kLongestGap) - beat.gap) / 4;
     beat.last = now;
+    while (!recent_.empty() && recent_.front().first + 2 * kLongestGap < now) {
+      recent_.pop_front();
+    }
+    recent_.emplace_back(now, &beat);
   }
 
   // Whether a writer that is due at about `start` has not come since then.
   bool AwaitsMore(Instant start) const {
-    return std::ranges::any_of(beats_, [&](const auto& writer) {
-      const Beat& beat = writer.second;
+    return std::ranges::any_of(recent_, [&](const auto& write) {
+      const Beat& beat = *write.second;
       return beat.last < start && std::chrono::abs(beat.last + beat.gap - start) < most_late_;
     });
   }
@@ -42,6 +47,8 @@ class ArrivalsOf {
 
   const Duration most_late_;
   std::map<Writer, Beat> beats_;
+  // Only these writes' writers can be due, among hundreds of quiet logs.
+  std::deque<std::pair<Instant, const Beat*>> recent_;
 };
 
 using Arrivals = ArrivalsOf<LogId>;

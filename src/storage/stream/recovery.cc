@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "cluster/members/retry_pause.h"
 #include "core/runtime/other_disk.h"
 #include "storage/stream/extent_judge.h"
 #include "storage/stream/holder_read.h"
@@ -136,6 +137,7 @@ Task<RecoveredExtent> RecoverExtent(Cluster& cluster, Epoch epoch, Extent extent
                          patience[i], !in_shares, in_shares ? &shares : nullptr};
     answers.Add(i, FenceAndRead(first, 0s));
   }
+  const Instant began = Now();
   Instant report_at = Now() + kReportInterval;
   while (!judge.Decided()) {
     shares.NoteDecoded(judge.decoded());
@@ -148,7 +150,9 @@ Task<RecoveredExtent> RecoverExtent(Cluster& cluster, Epoch epoch, Extent extent
       }
       // A disk that comes back may have more than the one that answered.
       const Question again{cluster, epoch, extent.holders[answer->tag], patience[answer->tag]};
-      answers.Add(answer->tag, FenceAndRead(again, ok ? kAskAgainInterval : kRetryInterval));
+      answers.Add(answer->tag, FenceAndRead(again, ok ? kAskAgainInterval
+                                                      : RetryPause(cluster.settings(),
+                                                                   kRetryInterval, Now() - began)));
       if (Now() < report_at) continue;
     }
     // That answer, or an eviction, may have been the last that it needed.
