@@ -37,6 +37,12 @@ constexpr Duration kLastPolls = 30ms;
 // For a source to hear of the heir and connect to it, which takes three round trips.
 constexpr Duration kSourceNotice = 200ms;
 
+// A large site's last nodes may join seconds after the rest, which would then hand many logs over.
+Duration SettleTime(const View& view, size_t listed) {
+  if (view.members.size() >= listed) return kSettleTime;
+  return std::clamp<Duration>(25ms * static_cast<int64_t>(listed), kSettleTime, 20s);
+}
+
 // Changes when a node comes, goes, restarts, or becomes fit or unfit to own logs.
 uint64_t FingerprintOfMembers(const View& view) {
   uint64_t sum = 0;
@@ -138,7 +144,7 @@ Task<> LogHost::Run() {
   Instant settled_at{};
   while (true) {
     if (std::exchange(members, FingerprintOfMembers(view())) != FingerprintOfMembers(view())) {
-      settled_at = Now() + kSettleTime;
+      settled_at = Now() + SettleTime(view(), options_.listed_nodes.size());
     }
     const bool settled = Now() >= settled_at;
     Reconcile(logs, settled);
