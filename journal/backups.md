@@ -54,5 +54,6 @@ The first two rows are of 36156194, on an idle machine of 32 cores. The store is
 | 4,096 logs on 24 nodes, with 100,000 writes | The base took 5.0 s, an increment 2.4, `list` 0.06, `verify` 1.3 and the restore 9.9. The two runs made six objects, and a manifest has 490 kB. |
 | MB/s for 600 MB that do not compress, with 1, 2 and 4 agents, at a load average of about 55 on 32 cores | Backing up 160, 110 and 114; restoring 132, 48 and 229. About 2 s of each backup is the wait for heartbeats. |
 | The same for 1.2 GB, with 1 and 2 agents, at a load average of 130 to 190 | Backing up 18 and 159; restoring 20 and 54. The agents took 4.7 CPU-seconds for each GB stored, and 3.0 for each restored. |
+| Again with 1, 2 and 4, at a load average of about 95 | Backing up 95, 176 and 212; restoring 84, 82 and 128. One agent with SeaweedFS on loopback: 53 and 122. Storing took up to 6.3 CPU-seconds a GB in the folder, and restoring 3.3. |
 
 So the aim of 200 MB/s for each agent, growing with agents, is not shown. The one run on an idle machine met its time limit before it printed its figures.
