@@ -5,6 +5,7 @@
 
 #include "log/collections/reapply.h"
 #include "log/owner/past_entries.h"
+#include "log/state/watch_table.h"
 
 namespace harbor {
 namespace {
@@ -45,6 +46,7 @@ class WatchJob final : public JobOnGuards {
   void Run(Transaction& data) override {
     for (auto& [key, guard] : *guards_) {
       guard.watch = data.Watch(key);
+      guard.watch->sees_notes = true;
     }
   }
 };
@@ -106,7 +108,7 @@ class WriteJob final : public JobOnGuards {
 void NoteChanges(std::span<const RunPtr> runs, Guards& guards) {
   for (const RunPtr& run : runs) {
     ForEachEffect(run->entries, [&guards](const Effect& effect) {
-      const auto found = IsBookkeeping(effect.kind) ? guards.end() : guards.find(effect.key);
+      const auto found = ShowsWrite(effect.kind) ? guards.find(effect.key) : guards.end();
       if (found != guards.end()) found->second.outcome = Outcome::kChanged;
     });
   }
@@ -145,6 +147,11 @@ void PutBack(const HeldPart& held, Transaction& data) {
   if (!deadline.never()) data.SetExpiry(part.key, deadline);
 }
 
+void MakeAgain(const MarkedWrite& write, Transaction& data) {
+  data.AddNote({.kind = EffectKind::kNoteReplay, .key = write.effects[0].key, .value = write.mark});
+  Reapply(data, write.effects);
+}
+
 }  // namespace
 
 Task<WriteOutcomes> AnswerRestoreParts(OpenLog& open_log, RestoreParts request) {
@@ -159,11 +166,10 @@ Task<WriteOutcomes> AnswerRestoreParts(OpenLog& open_log, RestoreParts request) 
 
 Task<WriteOutcomes> AnswerReplayWrites(OpenLog& open_log, ReplayWrites request) {
   std::vector<GuardedWrite> writes;
-  for (ExportedEffects& effects : request.writes) {
-    std::vector<Bytes> keys = KeysOf(effects);
-    writes.push_back({std::move(keys), [effects = std::move(effects)](Transaction& data) {
-                        Reapply(data, effects);
-                      }});
+  for (MarkedWrite& write : request.writes) {
+    std::vector<Bytes> keys = KeysOf(write.effects);
+    if (keys.empty()) Fail(Fault::kInvalid, "a write has no effects");
+    writes.push_back({std::move(keys), std::bind_front(MakeAgain, std::move(write))});
   }
   return WriteUnlessChanged(open_log, request.since, std::move(writes));
 }

@@ -4,7 +4,8 @@
 // written since.
 //
 // Invariant: a write is made only if no entry after `since`, but for those of the same call, has
-// changed any of its keys. So a call that is repeated or delayed makes no write twice.
+// written any of its keys, even to no effect. So a call that is repeated or delayed makes no write
+// twice.
 
 #include "log/collections/exported_effect.h"
 #include "node/key_reads.h"
@@ -36,14 +37,20 @@ struct RestoreParts {
   HARBOR_FIELDS(log, since, writes);
 };
 
-// Makes each exported write again, as one entry.
+struct MarkedWrite {
+  ExportedEffects effects;
+  Bytes mark;
+  HARBOR_FIELDS(effects, mark);
+};
+
+// Makes each exported write again, as one entry with a note of its mark.
 struct ReplayWrites {
   static constexpr std::string_view kMethod = "keys.replay";
   using Reply = WriteOutcomes;
 
   LogId log{};
   LogPoint since;
-  std::vector<ExportedEffects> writes;
+  std::vector<MarkedWrite> writes;
   HARBOR_FIELDS(log, since, writes);
 };
 

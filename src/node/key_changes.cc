@@ -44,7 +44,7 @@ class ChangeScan {
     bool is_inside = false;
     bool is_outside = false;
     while (const auto effect = TakeEffect(entry.effects)) {
-      if (IsBookkeeping(effect->kind)) continue;
+      if (!ShowsWrite(effect->kind)) continue;
       if (!request_.filter.Keeps(effect->key)) {
         is_outside = true;
       } else if (sums.empty()) {
@@ -56,8 +56,8 @@ class ChangeScan {
     }
     if (is_inside && is_outside) ++found_.straddling;
     if (!is_inside || sums.empty()) return;
-    found_.entries.emplace_back(position(), entry.encoded);
-    bytes_ += sizeof(Position) + entry.encoded.size();
+    found_.entries.emplace_back(entry.encoded);
+    bytes_ += sizeof(uint32_t) + entry.encoded.size();
   }
 
   void AddKey(BytesView key) {
@@ -98,9 +98,6 @@ Task<KeyChanges> ListChangesOf(OpenLog& open_log, ListChanges request) {
   }
   found.through.term = state.history.IdAt(found.through.position);
   found.is_last = found.through.position >= last;
-  if (!found.entries.empty()) {
-    found.history = state.history.Part(found.entries.front().first, found.entries.back().first);
-  }
   co_return found;
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// Which keys a log's entries change, whether they are retained or only history has them.
+// Which keys a log's entries write, whether they are retained or only history has them.
 
 #include "log/owner/open_log.h"
 
@@ -17,11 +17,10 @@ struct KeyChanges {
   std::vector<Bytes> keys;  // In order, and each once.
   // How many entries changed a key that was asked for together with one that the filter drops.
   uint64_t straddling = 0;
-  std::vector<std::pair<Position, Bytes>> entries;  // Whole, if they were asked for.
-  History history;                                  // The terms of those.
-  LogPoint through;                                 // The last entry that was looked at.
-  bool is_last = false;                             // It is the span's last.
-  HARBOR_FIELDS(keys, straddling, entries, history, through, is_last);
+  std::vector<Bytes> entries;  // Whole, if they were asked for.
+  LogPoint through;            // The last entry that was looked at.
+  bool is_last = false;        // It is the span's last.
+  HARBOR_FIELDS(keys, straddling, entries, through, is_last);
 };
 
 // Looks at the next few MiB of a span. kNotFound if the log never had its start or no longer keeps

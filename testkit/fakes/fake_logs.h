@@ -24,7 +24,7 @@ class FakeRows final : public Snapshot {
         rows_.erase(change.key);
       } else if (change.op == RowChange::Op::kPatch) {
         ApplyPatch(change.value_head + Bytes(change.value_tail), rows_.at(change.key));
-      } else {
+      } else if (change.op == RowChange::Op::kDeletePrefix) {
         rows_.erase(rows_.lower_bound(change.key), rows_.lower_bound(PrefixEnd(change.key)));
       }
     });

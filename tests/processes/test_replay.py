@@ -5,6 +5,7 @@ import json
 import pytest
 
 from harness import ReplyError, harbor, wait_until
+from harness.client import Connection
 from harness.manual import commands_of
 from harness.random_keys import RandomKeys
 
@@ -17,12 +18,17 @@ def test_the_checklist_for_disaster_day_works_as_written(start_pair, tmp_path):
              "--password-file", password)
     pair.client("primary", auth=["secret"]).call("SET", "confirmed", 1)
 
-    def confirms():
+    # Each node closes the user's connections as it hears of the change.
+    def all_nodes_show(confirms):
         try:
-            client = pair.client("dr", auth=["payments", "secret"])
-            return b"harbor_user_confirms:1" in client.call("INFO", "harbor", key="both")
-        except ReplyError:
-            return None
+            for node in pair.processes("dr", "node"):
+                with Connection(node["client"], auth=["payments", "secret"]) as connection:
+                    info = connection.call("INFO", "harbor")
+                if b"harbor_user_confirms:%d" % confirms not in info:
+                    return False
+        except (ReplyError, ConnectionError):
+            return False
+        return True
 
     def happen(event):
         if event == "disaster":
@@ -30,7 +36,7 @@ def test_the_checklist_for_disaster_day_works_as_written(start_pair, tmp_path):
             pair.client("primary").pipeline([("SET", "stranded", 1), ("SET", "both", "old")])
             pair.kill(*pair.names("primary", None))
         elif event == "pay":
-            wait_until(lambda: confirms() is False, "the user's change")
+            wait_until(lambda: all_nodes_show(confirms=False), "the user's change")
             pair.client("dr", auth=["payments", "secret"]).call("SET", "both", "new")
         else:
             pair.link("--heal")
@@ -39,7 +45,7 @@ def test_the_checklist_for_disaster_day_works_as_written(start_pair, tmp_path):
     said = {command[0]: pair.harbor(*command, cwd=tmp_path).stdout
             for command in commands_of("disaster-day.md", happen)}
     assert '(conflict): "both"\nApplied 1 write, and left out 1.' in said["replay"]
-    wait_until(confirms, "confirmed replies")
+    wait_until(lambda: all_nodes_show(confirms=True), "confirmed replies")
     pair.wait_mirrored("dr", "primary")
     for cluster in ("primary", "dr"):
         pair.assert_holds(cluster, {"confirmed": b"1", "stranded": b"1", "both": b"new"})
@@ -84,6 +90,27 @@ def test_random_lost_writes_of_every_type_are_replayed_once(start_pair, tmp_path
     assert len(left_out) <= (0 if form == "entries" else 2)
     assert all("}x" in key and reason == "unfit" for key, reason in left_out.items())
     pair.run("dr", "verify", "--peer", "primary")
+
+
+def test_replays_harm_no_key_and_know_only_their_own_writes(start_pair, tmp_path):
+    pair, export = start_pair(dr=14, link_rtt_ms=2), tmp_path / "lost.jsonl"
+    old, new = pair.client("primary"), pair.client("dr")
+    old.call("RPUSH", "kept", "a")
+    pair.wait_mirrored()
+    pair.link("--cut")
+    assert old.pipeline([("EXPIRE", "kept", 2), ("PERSIST", "kept")]) == [1, 1]
+    old.pipeline([("SET", "card", "frozen"), ("SET", "card", "active"), ("SET", "session", 1),
+                  ("SET", "lock", 1, "EX", 2), ("DEL", "lock"), ("SET", "timer", 1, "EX", 2)])
+    wait_until(lambda: not old.call("EXISTS", "timer"), "the deadlines")
+    pair.run("dr", "promote", "--yes", "--force")
+    pair.link("--heal")
+    pair.run("primary", "rejoin", "--from", "dr", "--export", export)
+    new.pipeline([("SET", "card", "frozen"), ("DEL", "session")])
+    for _ in range(2):
+        report = json.loads(pair.run("dr", "replay", export, "--yes", "--json").stdout)
+    held = new.pipeline([("LLEN", "kept"), ("GET", "card"), ("GET", "session")])
+    listed = sorted(each["keys"][0]["key"] for each in report["left_out"])
+    assert (held, listed) == ([1, b"frozen", None], ["card", "card", "session"])
 
 
 @pytest.mark.parametrize("change, complaint", [

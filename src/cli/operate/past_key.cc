@@ -25,6 +25,8 @@ class KeyRows {
     const Bytes& row_key = change_.key;
     Bytes value = change_.value_head + Bytes(change_.value_tail);
     switch (change_.op) {
+      case RowChange::Op::kNone:
+        return;
       case RowChange::Op::kPut:
         return Put(row_key, std::move(value));
       case RowChange::Op::kDelete:

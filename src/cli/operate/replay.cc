@@ -1,15 +1,18 @@
 #include "cli/operate/replay.h"
 
+#include <openssl/sha.h>
+
 #include <algorithm>
 #include <deque>
 #include <unordered_map>
 
 #include "cli/operate/change_feed.h"
+#include "cli/operate/lost_deadlines.h"
 #include "cli/operate/row_export.h"
 #include "core/base/checksum.h"
 #include "core/base/slots.h"
+#include "core/base/varint.h"
 #include "log/format/held_keys.h"
-#include "log/state/entry_json.h"
 
 namespace harbor {
 namespace {
@@ -19,9 +22,28 @@ using Outcome = WriteOutcomes::Outcome;
 
 constexpr size_t kWritesPerCall = 1024;
 
+// Logs store it, so it must never change. It covers the effects, since a file may get more of an
+// entry's after a replay.
+Bytes MarkOf(const LostWrite& write, LogPoint fork) {
+  constexpr size_t kMarkBytes = 16;
+  Bytes text =
+      fmt::format("{} {} {} {}", fork.position, Raw(fork.term), write.position, write.is_rows);
+  for (const ExportedEffect& effect : write.effects) {
+    text += fmt::format(" {} {} {} {} {} {} ", Raw(effect.kind), effect.place, effect.id.ms,
+                        effect.id.sequence, effect.count, effect.date_ms);
+    for (const Bytes* part : {&effect.key, &effect.name, &effect.consumer, &effect.value}) {
+      AppendSized(text, *part);
+    }
+  }
+  unsigned char digest[SHA256_DIGEST_LENGTH];
+  SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest);
+  return {digest, digest + kMarkBytes};
+}
+
 class LogReplay {
  public:
-  LogReplay(Site& primary, LostLog& log) : primary_(primary), log_(log), writes_(log.writes) {
+  LogReplay(Site& primary, LostLog& log)
+      : primary_(primary), log_(log), writes_(log.writes), borrowers_(writes_.size()) {
     for (size_t i = 0; i < writes_.size(); ++i) {
       for (const Bytes& key : KeysOf(writes_[i].effects)) {
         if (LogOfSlot(SlotOf(key), primary.settings().logs) != log.id) {
@@ -29,8 +51,12 @@ class LogReplay {
                "line {} has a key that is not in log {} of {}, so it is another cluster's",
                writes_[i].lines.front(), Raw(log.id), primary.name());
         }
-        keys_[key].writes.push_back(i);
+        KeyWrites& of_key = keys_[key];
+        of_key.writes.push_back(i);
+        of_key.has_rows = writes_[i].is_rows;
       }
+      marks_.push_back(MarkOf(writes_[i], log.fork.value_or(LogPoint())));
+      by_mark_[marks_.back()] = i;
     }
   }
 
@@ -41,17 +67,16 @@ class LogReplay {
     };
     for (size_t i = 0; i < writes_.size(); ++i) {
       if (writes_[i].is_withheld()) {
-        Withhold(i, writes_[i].fate);
-      } else if (!writes_[i].is_there() && !std::ranges::all_of(writes_[i].effects, is_checked)) {
+        newly_withheld_.push_back(i);
+      } else if (!std::ranges::all_of(writes_[i].effects, is_checked)) {
         Withhold(i, Fate::kUnchecked);
       }
     }
-    // Rows that are withheld take their key's earlier entries with them.
-    for (bool again = true; std::exchange(again, false);) {
-      for (size_t i = 0; i < writes_.size(); ++i) {
-        if (writes_[i].fate == Fate::kPlanned && !Judge(i)) again = true;
-      }
+    WithholdConflicts();
+    for (size_t i = 0; i < writes_.size(); ++i) {
+      if (Pack(writes_[i].effects).size() > kMaxEntryBytes) Withhold(i, Fate::kUnfit);
     }
+    BlockDependents();
   }
 
   Task<> Apply(std::function<void(uint64_t)> count) {
@@ -61,37 +86,32 @@ class LogReplay {
         continue;
       }
       co_await feed_->CatchUp();
+      WithholdConflicts();
+      BlockDependents();
       std::vector<size_t> sent;
       ReplayWrites request;
       for (size_t i = next, bytes = 0;
            i < writes_.size() && sent.size() < kWritesPerCall && bytes < kMiB; ++i) {
-        if (writes_[i].fate != Fate::kPlanned || !Judge(i)) continue;
-        const size_t size = Pack(writes_[i].effects).size();
-        if (size > kMaxEntryBytes) {
-          Withhold(i, Fate::kUnfit);
-          continue;
-        }
-        bytes += size;
+        if (writes_[i].fate != Fate::kPlanned) continue;
+        bytes += Pack(writes_[i].effects).size();
         sent.push_back(i);
-        request.writes.push_back(writes_[i].effects);
+        request.writes.push_back({writes_[i].effects, marks_[i]});
       }
       if (sent.empty()) break;
-      own_ = co_await feed_->Write(std::move(request));
+      const WriteOutcomes reply = co_await feed_->Write(std::move(request));
       // The log will show why any others were not made.
-      for (size_t i = 0; i < own_.outcomes.size(); ++i) {
-        if (own_.outcomes[i] == Outcome::kWritten) writes_[sent[i]].fate = Fate::kApplied;
-        if (own_.outcomes[i] == Outcome::kUnfit) Withhold(sent[i], Fate::kUnfit);
+      for (size_t i = 0; i < reply.outcomes.size(); ++i) {
+        if (reply.outcomes[i] == Outcome::kWritten) writes_[sent[i]].fate = Fate::kApplied;
+        if (reply.outcomes[i] == Outcome::kUnfit) Withhold(sent[i], Fate::kUnfit);
       }
-      count(std::ranges::count(own_.outcomes, Outcome::kWritten));
+      count(std::ranges::count(reply.outcomes, Outcome::kWritten));
     }
   }
 
  private:
   struct KeyWrites {
-    std::vector<size_t> writes;  // Indexes, in order.
-    size_t there = 0;            // The primary has at least so many of them.
-    size_t withheld_from = SIZE_MAX;
-    bool conflicts = false;
+    std::vector<size_t> writes;  // Indexes, in order, less the last ones once none is planned.
+    bool has_rows = false;
   };
 
   // Yields the keys whose state at the fork, and whose writes since, the primary has.
@@ -100,88 +120,83 @@ class LogReplay {
     const LogDescription now = co_await primary_.CallOwner(DescribeLog{log_.id});
     const std::optional<Filter> held = KeysHeldAt(log_.fork->position, now.origin, now.widening);
     if (!held) co_return std::nullopt;
+    borrowers_ = ProlongDeadlines(writes_, -now.history.DatesAt(log_.fork->position, 0).Date());
     ListChanges request{log_.id, {*log_.fork}, *held};
     for (const auto& [key, writes] : keys_) {
       request.key_sums.push_back(Crc32c(key));
     }
     std::ranges::sort(request.key_sums);
     feed_.emplace(primary_, primary_, std::move(request),
-                  std::bind_front(&LogReplay::NotePage, this));
+                  std::bind_front(&LogReplay::ReadPage, this));
     Result<> read = co_await Try(feed_->CatchUp());
     if (read.Is(Fault::kNotFound)) co_return std::nullopt;
     *read;
     co_return held;
   }
 
-  // A key has rows if its entries do not tell all, so neither is right without the other.
   void Withhold(size_t index, Fate fate) {
+    if (writes_[index].fate != Fate::kPlanned) return;
     writes_[index].fate = fate;
-    for (const ExportedEffect& effect : writes_[index].effects) {
-      KeyWrites& key = keys_.at(effect.key);
-      key.withheld_from =
-          writes_[key.writes.back()].is_rows ? 0 : std::min(key.withheld_from, index);
+    newly_withheld_.push_back(index);
+  }
+
+  void WithholdConflicts() {
+    for (const size_t index : std::exchange(conflicting_, {})) {
+      Withhold(index, Fate::kConflict);
     }
   }
 
-  // Withholds a planned write, unless it may still be made.
-  bool Judge(size_t index) {
-    bool conflicts = false;
-    bool is_blocked = false;
-    for (const ExportedEffect& effect : writes_[index].effects) {
-      const KeyWrites& key = keys_.at(effect.key);
-      conflicts |= key.conflicts;
-      is_blocked |= key.withheld_from <= index;
-    }
-    if (conflicts || is_blocked) Withhold(index, conflicts ? Fate::kConflict : Fate::kBlocked);
-    return !conflicts && !is_blocked;
-  }
-
-  // Nothing if the primary has them all, or has gone another way.
-  std::optional<size_t> NextWriteOf(KeyWrites& key) const {
-    while (key.there < key.writes.size() && writes_[key.writes[key.there]].is_there()) {
-      ++key.there;
-    }
-    if (key.conflicts || key.there == key.writes.size()) return std::nullopt;
-    return key.writes[key.there];
-  }
-
-  void NotePage(const KeyChanges& page) {
-    for (const auto& [position, encoded] : page.entries) {
-      BytesView rest = encoded;
-      const Entry entry = TakeEntry(rest).value();
-      const bool is_own = position > own_.before && position <= own_.after.position;
-      if (is_own || !IsClientsWrite(entry)) continue;
-      const LogTime dates = page.history.DatesAt(position, entry.time_ms);
-      NoteWrite(ParseEffects(EntryToJson(position, entry, dates).at("effects")), dates.Date());
+  void BlockDependents() {
+    while (!newly_withheld_.empty()) {
+      const size_t index = newly_withheld_.back();
+      newly_withheld_.pop_back();
+      for (const size_t borrower : borrowers_[index]) {
+        Withhold(borrower, Fate::kBlocked);
+      }
+      for (const ExportedEffect& effect : writes_[index].effects) {
+        // A key has rows if its entries do not tell all, so neither is right without the other.
+        auto& [writes, has_rows] = keys_.at(effect.key);
+        for (; !writes.empty() && (has_rows || writes.back() >= index); writes.pop_back()) {
+          Withhold(writes.back(), Fate::kBlocked);
+        }
+      }
     }
   }
 
-  // An entry of the primary is the next lost write of all its keys, or a conflict for them.
-  void NoteWrite(const ExportedEffects& effects, WallMs date_ms) {
-    std::vector<KeyWrites*> touched;
-    for (const Bytes& key : KeysOf(effects)) {
-      if (const auto found = keys_.find(key); found != keys_.end())
-        touched.push_back(&found->second);
+  void ReadPage(const KeyChanges& page) {
+    for (BytesView encoded : page.entries) {
+      ReadEntry(TakeEntry(encoded).value());
     }
-    if (touched.empty()) return;
-    const std::optional<size_t> next = NextWriteOf(*touched.front());
-    const auto is_next = [&](KeyWrites* key) { return NextWriteOf(*key) == next; };
-    if (next && std::ranges::all_of(touched, is_next) &&
-        IsSameWrite(writes_[*next].effects, writes_[*next].is_rows, effects, date_ms)) {
-      writes_[*next].fate = Fate::kPresent;
-      return;
-    }
-    for (KeyWrites* key : touched) {
-      key->conflicts = true;
+  }
+
+  // An entry of the primary has the mark of a lost write, or is a conflict for its keys.
+  void ReadEntry(Entry entry) {
+    const bool is_clients = IsClientsWrite(entry);
+    while (const std::optional<Effect> effect = TakeEffect(entry.effects)) {
+      // A mark is its entry's first effect.
+      const bool is_mark = effect->kind == EffectKind::kNoteReplay;
+      const auto own = is_mark ? by_mark_.find(effect->value) : by_mark_.end();
+      if (own != by_mark_.end()) {
+        if (!writes_[own->second].is_there()) writes_[own->second].fate = Fate::kPresent;
+        return;
+      }
+      const auto key = keys_.find(effect->key);
+      if (key == keys_.end() || !(is_clients || IsNote(effect->kind))) continue;
+      std::ranges::copy(std::exchange(key->second.writes, {}), std::back_inserter(conflicting_));
     }
   }
 
   Site& primary_;
   const LostLog& log_;
   std::vector<LostWrite>& writes_;
-  std::unordered_map<Bytes, KeyWrites> keys_;
+  std::unordered_map<Bytes, KeyWrites, BytesHash, std::equal_to<>> keys_;
+  std::unordered_map<Bytes, size_t, BytesHash, std::equal_to<>> by_mark_;
+  // These two are by write.
+  std::vector<Bytes> marks_;
+  std::vector<std::vector<size_t>> borrowers_;  // As ProlongDeadlines yields them.
+  std::vector<size_t> conflicting_;
+  std::vector<size_t> newly_withheld_;
   std::optional<ChangeFeed> feed_;
-  WriteOutcomes own_;  // Of the last call.
 };
 
 }  // namespace

@@ -6,8 +6,8 @@
 // 1. A write is made whole or not at all, and each key gets its writes in their order.
 // 2. It is made only if the export is certain of it, all earlier writes to its keys are there, and
 //    nothing else has written those keys since the fork.
-//
-// The primary's own log shows which writes an earlier run has made.
+// 3. Its entry carries its mark, and no other entry does. Only that shows a later run that it is
+//    there, since a client's write may have the same effects.
 
 #include "cli/operate/site.h"
 #include "log/collections/exported_effect.h"
@@ -19,19 +19,22 @@ struct LostWrite {
   enum class Fate : uint8_t {
     kPlanned,
     kApplied,
-    kPresent,  // The primary has had the same write since the fork.
+    kPresent,  // An earlier run has made it, or a call whose answer was lost.
     // The others are withheld.
     kUncertain,
     kConflict,
     kUnchecked,  // The primary cannot tell what it has written since the fork.
     kUnfit,      // As in WriteOutcomes.
-    kBlocked,    // It builds on a write that is withheld.
+    kBlocked,    // It builds on a write that is withheld, or has a deadline from one.
   };
 
   std::vector<size_t> lines;  // Of the file, from 1.
   bool is_rows = false;
   ExportedEffects effects;
   Fate fate = Fate::kPlanned;
+  // In the log that had it. For rows, they are those of its end.
+  Position position = 0;
+  WallMs time_ms = 0;
 
   bool is_there() const { return fate == Fate::kApplied || fate == Fate::kPresent; }
   bool is_withheld() const { return fate >= Fate::kUncertain; }

@@ -51,10 +51,10 @@ class WrittenRows {
   using Keys = std::unordered_set<Bytes, BytesHash, std::equal_to<>>;
 
   void Note(const Effect& effect) {
-    if (IsBookkeeping(effect.kind)) return;
-    change_.Assign(effect);
+    if (!ShowsWrite(effect.kind)) return;
     Insert(keys_, effect.key);
-    if (change_.op == RowChange::Op::kPatch) return;
+    if (IsPatch(effect.kind) || IsNote(effect.kind)) return;
+    change_.Assign(effect);
     Insert(change_.op == RowChange::Op::kDeletePrefix ? cleared_ : rows_, change_.key);
   }
 

@@ -26,14 +26,17 @@ AuditedRun* current_run = nullptr;
 
 std::string WithoutLogin(std::string word) {
   constexpr std::string_view kHidden = "***";
-  constexpr std::string_view kSetting = ",password=";  // As some libraries write an address.
-  if (const size_t found = word.find(kSetting); found != std::string::npos) {
-    word.replace(found + kSetting.size(), std::string::npos, kHidden);
+  size_t start = word.starts_with("--") ? word.find('=') + 1 : 0;
+  // Some libraries put settings after an address, and have many names for a password.
+  const size_t setting = word.find('=', word.find_first_of(",;& "));
+  if (setting != std::string::npos) {
+    const bool may_be_in_login = word.find('@', setting) != std::string::npos;
+    word.replace(setting + 1, std::string::npos, kHidden);
+    if (may_be_in_login) return word.replace(start, std::string::npos, kHidden);
   }
   const size_t scheme = word.find("://");
   const size_t at = word.rfind('@');
   const size_t query = scheme == std::string::npos ? scheme : word.find('?', scheme);
-  size_t start = word.starts_with("--") ? word.find('=') + 1 : 0;
   if (scheme < at) start = scheme + 3;
   // Either may contain the other's mark.
   if (query < at && at != std::string::npos) return word.replace(start, std::string::npos, kHidden);

@@ -13,7 +13,8 @@ namespace harbor {
 
 bool IsAudited(std::string_view verb, const Invocation& invocation);
 
-// The words on one line, without the logins and queries of URLs. Other secrets come only in files.
+// The words on one line, without the logins, queries and settings of addresses. Other secrets come
+// only in files.
 std::string WithoutSecrets(const std::vector<std::string>& words);
 
 // One run of an audited verb. It is recorded in the cluster of `-c`, and in each that it connects

@@ -19,13 +19,16 @@ struct LinesOfLog {
     ExportedEffects effects = ParseEffects(line.at("effects"));
     if (effects.empty()) Fail(Fault::kInvalid, "it has no effects");
     const bool is_row = line.contains("row");
-    LostWrite& write =
-        is_row ? rows[effects.front().key]
-               : entries[{line.at("time_ms").get<WallMs>(), line.at("position").get<Position>()}];
+    const auto time_ms = line.at("time_ms").get<WallMs>();
+    const auto position = line.at("position").get<Position>();
+    if (time_ms < 0 || time_ms > INT64_MAX / 2) Fail(Fault::kInvalid, "its time_ms is bad");
+    LostWrite& write = is_row ? rows[effects.front().key] : entries[{time_ms, position}];
     if (!is_row && !write.lines.empty() && !line.contains("rest")) {
       Fail(Fault::kInvalid, "line {} has the same position", write.lines.front());
     }
     write.is_rows = is_row;
+    write.position = position;
+    write.time_ms = time_ms;
     write.lines.push_back(number);
     std::ranges::move(effects, std::back_inserter(write.effects));
     if (!line.value("certain", true)) {

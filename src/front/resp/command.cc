@@ -11,6 +11,35 @@ namespace {
 
 constexpr size_t kMaxNameBytes = 32;
 
+// Pops and conditional writes are not among them: one that does nothing has only read the key. Nor
+// are those that always have an effect, or use Call::Delete.
+constexpr std::string_view kDictating[] = {"hdel",
+                                           "lrem",
+                                           "ltrim",
+                                           "persist",
+                                           "sadd",
+                                           "sdiffstore",
+                                           "sinterstore",
+                                           "srem",
+                                           "sunionstore",
+                                           "xack",
+                                           "xdel",
+                                           "xgroup|createconsumer",
+                                           "xgroup|delconsumer",
+                                           "xgroup|destroy",
+                                           "xgroup|setid",
+                                           "xsetid",
+                                           "xtrim",
+                                           "zadd",
+                                           "zdiffstore",
+                                           "zinterstore",
+                                           "zrangestore",
+                                           "zrem",
+                                           "zremrangebylex",
+                                           "zremrangebyrank",
+                                           "zremrangebyscore",
+                                           "zunionstore"};
+
 Commands BuildTable() {
   const std::pair<std::string_view, Commands> groups[] = {{"string", StringCommands()},
                                                           {"hash", HashCommands()},
@@ -37,6 +66,7 @@ Commands BuildTable() {
   for (const auto& [group, commands] : groups) {
     for (Command command : commands) {
       command.group = group;
+      command.dictates = std::ranges::count(kDictating, command.name) > 0;
       const bool is_subcommand = command.name.find('|') != std::string_view::npos;
       (is_subcommand ? table.back().subcommands : table).push_back(std::move(command));
     }
@@ -81,6 +111,12 @@ Transaction::Key Call::Get(BytesView key, Transaction::Type type) const {
   return found;
 }
 
+bool Call::Delete(BytesView key) const {
+  const bool existed = data.Delete(key);
+  if (!existed) data.AddNote({EffectKind::kNoteWrite, key});
+  return existed;
+}
+
 Args CountedKeys(Args args) {
   const int64_t count = IntegerArg(args[2]);
   if (count < 0) Reject("ERR Number of keys can't be negative");
@@ -121,7 +157,11 @@ const Command& ResolveCommand(Args args) {
 void Call::Run(const Command& command) const {
   if (keepers != nullptr)
     command.ForEachKey(args, [this](BytesView key) { keepers->NoteKey(key); });
+  const size_t bytes_before = command.dictates ? data.effects().size() : 0;
   command.on_keys(*this);
+  if (command.dictates && data.effects().size() == bytes_before) {
+    data.AddNote({EffectKind::kNoteWrite, args[command.keys.first]});
+  }
   // A script's own commands speak for it.
   if (used_keys == nullptr || command.keys.counted || MayStopAtOneKey(command, args)) return;
   command.ForEachKey(args, [this](BytesView key) {

@@ -39,6 +39,8 @@ struct Call {
   void Run(const Command& command) const;
   // Throws a Rejection if the key exists with another type.
   Transaction::Key Get(BytesView key, Transaction::Type type) const;
+  // Returns whether the key existed, and leaves a note in the log if not.
+  bool Delete(BytesView key) const;
 };
 
 // Is called before each of a script's writes, and may throw to refuse it.
@@ -99,6 +101,9 @@ struct Command {
 
   // Filled in by the table.
   std::string_view group;
+  // It says what its first key is to hold or lack. So it leaves a note in the log if that is
+  // already so, lest a restore or a replay undo it.
+  bool dictates = false;
   std::vector<Command> subcommands;
 
   bool writes() const { return access == Access::kReadWrite; }

@@ -47,6 +47,26 @@ TEST_F(CommandsTest, ATransactionIsOneEntry) {
   EXPECT_EQ(log().last(), 1);
 }
 
+TEST_F(CommandsTest, AWriteThatFindsItsKeyAlreadySoIsLoggedButBreaksNoWatch) {
+  caller.Ask("SADD {b}s m;ZADD {b}z 1 m;SET {b}t x;WATCH b {b}s {b}z {b}t");
+  Caller& other = Connect();
+  const auto entries_of = [&](const char* request) {
+    const Position before = log().last();
+    EXPECT_THAT(other.Ask(request), Not(StartsWith("-")));
+    return log().last() - before;
+  };
+  for (const char* request :
+       {"DEL b", "GETDEL b", "SET b x PXAT 1", "HDEL b f", "SREM {b}s x", "SADD {b}s m",
+        "ZADD {b}z 1 m", "ZREM {b}z x", "PERSIST {b}s", "GETEX {b}t PERSIST", "LREM b 0 x",
+        "LTRIM b 1 0", "XDEL b 1-1", "SUNIONSTORE b {b}none", "ZUNIONSTORE b 1 {b}none"}) {
+    EXPECT_EQ(entries_of(request), 1) << request;
+  }
+  for (const char* request : {"LPOP b", "SPOP b", "SET {b}t y NX", "EXPIRE b 1"}) {
+    EXPECT_EQ(entries_of(request), 0) << request;
+  }
+  EXPECT_EQ(caller.Ask("MULTI;EXISTS b;EXEC"), "+OK +QUEUED *1 :0");
+}
+
 TEST_F(CommandsTest, WatchSeesOtherClientsAndHandoffs) {
   EXPECT_EQ(caller.Ask("WATCH b;MULTI;SET b 1;EXEC"), "+OK +OK +QUEUED *1 +OK");
   caller.Ask("WATCH b");

@@ -61,7 +61,7 @@ void Restore(const Call& call) {
   const KeyPart part = ParseDump(key, call.args[3]);
   const Deadline deadline = expiry == 0 ? Deadline() : DeadlineOf(call, expiry, options.unit);
   if (HasPassed(call, deadline)) {
-    call.data.Delete(key);
+    call.Delete(key);
   } else {
     StorePart(call.data, part);
     if (!deadline.never()) call.data.SetExpiry(key, deadline);

@@ -10,7 +10,7 @@ using Key = Transaction::Key;
 using enum Transaction::Type;
 
 void Del(const Call& call) {
-  const auto deletes = [&](BytesView key) { return call.data.Delete(key); };
+  const auto deletes = [&](BytesView key) { return call.Delete(key); };
   call.reply.Integer(std::ranges::count_if(call.args.subspan(1), deletes));
 }
 

@@ -102,6 +102,7 @@ void RequestJob::EndEntry(Transaction& transaction) {
   std::vector<size_t> changed;
   BytesView rest = plan_.notes_keys ? transaction.effects() : BytesView();
   while (const std::optional<Effect> effect = TakeEffect(rest)) {
+    if (IsNote(effect->kind)) continue;
     const size_t hash = RecentKeys::Hash(effect->key);
     if (changed.empty() || changed.back() != hash) changed.push_back(hash);
   }

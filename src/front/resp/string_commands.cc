@@ -95,7 +95,7 @@ void Set(const Call& call) {
   }
   const bool applies = options.Allow(old);
   if (applies && HasPassed(call, options.deadline)) {
-    call.data.Delete(key);
+    call.Delete(key);
   } else if (applies) {
     call.data.SetString(key, call.args[2], options.keep_expiry ? old.deadline : options.deadline);
   }
@@ -120,7 +120,7 @@ void Get(const Call& call) { ReplyValue(call.reply, call.Get(call.args[1], kStri
 
 void GetDel(const Call& call) {
   Get(call);
-  call.data.Delete(call.args[1]);
+  call.Delete(call.args[1]);
 }
 
 void GetEx(const Call& call) {
@@ -141,6 +141,8 @@ void GetEx(const Call& call) {
     call.data.Delete(call.args[1]);
   } else if (expiry.given() || (persist && !key.deadline.never())) {
     call.data.SetExpiry(call.args[1], when);
+  } else if (persist) {
+    call.data.AddNote({EffectKind::kNoteWrite, call.args[1]});
   }
   call.reply.Bulk(key.value);
 }

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <charconv>
 #include <cmath>
-#include <map>
 #include <nlohmann/json.hpp>
 
 #include "core/base/base64.h"
@@ -119,24 +118,6 @@ ExportedEffect ParseEffect(const Json& object) {
   return effect;
 }
 
-// Tells one row from another, and one patch of a string from another.
-using RowName =
-    std::tuple<BytesView, RowKind, MemberKind, bool, BytesView, BytesView, int64_t, MessageId>;
-
-std::map<RowName, const ExportedEffect*> LastOfEachRow(const ExportedEffects& effects) {
-  std::map<RowName, const ExportedEffect*> last;
-  for (const ExportedEffect& effect : effects) {
-    const KindTraits& traits = TraitsOf(effect.kind);
-    const MemberKind member = traits.member;
-    const bool is_whole_row = traits.op == RowOp::kPut || traits.op == RowOp::kDelete;
-    const bool has_id = member == MemberKind::kMessage || member == MemberKind::kPending;
-    last[{effect.key, traits.row, member, is_whole_row, effect.name,
-          member == MemberKind::kConsumer ? BytesView(effect.consumer) : "", effect.place,
-          has_id ? effect.id : MessageId()}] = &effect;
-  }
-  return last;
-}
-
 }  // namespace
 
 ExportedEffects ParseEffects(const Json& effects) try {
@@ -154,32 +135,6 @@ std::vector<Bytes> KeysOf(const ExportedEffects& effects) {
   std::ranges::sort(keys);
   keys.erase(std::ranges::unique(keys).begin(), keys.end());
   return keys;
-}
-
-bool IsSameWrite(const ExportedEffects& lost, bool rows, const ExportedEffects& found,
-                 WallMs date_ms) {
-  auto unmatched = LastOfEachRow(found);
-  for (const auto& [row, effect] : LastOfEachRow(lost)) {
-    const KindTraits& traits = TraitsOf(effect->kind);
-    ExportedEffect expected = *effect;
-    if (traits.Has(KindTraits::kDeadline) && expected.date_ms != 0) {
-      expected.date_ms = std::max(expected.date_ms, date_ms);
-    }
-    const auto match = unmatched.extract(row);
-    const bool may_be_left_out = rows && traits.op == RowOp::kPut &&
-                                 traits.member != MemberKind::kField &&
-                                 traits.member != MemberKind::kElement;
-    if (match ? *match.mapped() != expected : !may_be_left_out) return false;
-  }
-  const auto may_be_added = [rows](const auto& row) {
-    const EffectKind kind = row.second->kind;
-    // Rows delete a stream's members by name.
-    if (kind == EffectKind::kDeleteMembers) return rows;
-    // These are also written when only a count or a bound changes that an export does not show.
-    return (row.second->IsHeader() && !IsDelete(kind)) || kind == EffectKind::kPutGroup ||
-           kind == EffectKind::kPutConsumer;
-  };
-  return std::ranges::all_of(unmatched, may_be_added) && KeysOf(lost) == KeysOf(found);
 }
 
 }  // namespace harbor

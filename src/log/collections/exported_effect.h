@@ -22,10 +22,12 @@ struct ExportedEffect {
   Bytes value;         // A score or a message is encoded.
   uint64_t count = 0;  // Of members, or deliveries.
   WallMs date_ms = 0;  // Of the deadline, or when it was seen or delivered.
+  // Not in an export. The date from which the key, as the whole write leaves it, is gone.
+  WallMs ends_ms = 0;
 
   bool IsHeader() const { return TraitsOf(kind).row == RowKind::kHash; }
-  bool operator==(const ExportedEffect&) const = default;
-  HARBOR_FIELDS(kind, key, name, consumer, place, id.ms, id.sequence, value, count, date_ms);
+  HARBOR_FIELDS(kind, key, name, consumer, place, id.ms, id.sequence, value, count, date_ms,
+                ends_ms);
 };
 using ExportedEffects = std::vector<ExportedEffect>;
 
@@ -34,10 +36,5 @@ ExportedEffects ParseEffects(const nlohmann::ordered_json& effects);
 
 // In order, and each once.
 std::vector<Bytes> KeysOf(const ExportedEffects& effects);
-
-// Whether an entry with the effects `found`, written at `date_ms`, is what Reapply makes of `lost`.
-// If those are a key's `rows`, it need not repeat the members that were there.
-bool IsSameWrite(const ExportedEffects& lost, bool rows, const ExportedEffects& found,
-                 WallMs date_ms);
 
 }  // namespace harbor

@@ -116,14 +116,6 @@ void ChangeGroup(MessageStream& stream, const ExportedEffect& effect, Transactio
     group->DeletePending(effect.id, old->consumer);
   }
   group->Save();
-  // Their rows may have changed only in a count that no export shows. A later replay looks for
-  // them.
-  if (effect.kind == kPutGroup || effect.kind == kPutConsumer) {
-    const Bytes name =
-        effect.kind == kPutGroup ? effect.name : GroupPrefix(effect.name) + effect.consumer;
-    const Bytes row = data.GetMember(effect.key, TraitsOf(effect.kind).member, name).value();
-    data.ChangeMembers({effect.kind, effect.key, name, row});
-  }
 }
 
 void Change(MessageStream& stream, const ExportedEffect& effect, Transaction& data) {
@@ -166,7 +158,11 @@ class Reapplier {
              OwnerOf(effects[count].kind) == type) {
         ++count;
       }
-      type == KeyType::kNone ? ChangeKey(first) : ChangeMembers(type, effects.first(count));
+      if (DeadlineOf(data_.time(), first.ends_ms).IsReachedBy(data_.time().now_ms)) {
+        data_.Delete(first.key);
+      } else {
+        type == KeyType::kNone ? ChangeKey(first) : ChangeMembers(type, effects.first(count));
+      }
       effects = effects.subspan(count);
       data_.CheckEntry();
     }

@@ -97,9 +97,12 @@ enum class EffectKind : uint8_t {
   kPutPlaced = 38,
   kDeletePlaced = 39,
   kMoveSetMember = 40,
+  // These are *notes*, which change no row. They are evidence for restores and replays.
+  kNoteWrite = 41,   // A client's write found the key as it would have left it.
+  kNoteReplay = 42,  // The entry is the replay of the lost write that the value names.
 };
 
-enum class RowOp : uint8_t { kPut, kDelete, kDeletePrefix, kPatch };
+enum class RowOp : uint8_t { kPut, kDelete, kDeletePrefix, kPatch, kNone };
 
 struct KindTraits {
   // What an effect carries after its key, in this order, and what else is true of it.
@@ -115,8 +118,7 @@ struct KindTraits {
     kDeadline = 1 << 8,  // It may have one.
     // It stores a user's data, so it needs room that a delete does not.
     kGrows = 1 << 9,
-    // It keeps an index, and says nothing that the entry's other effects do not. Users never see
-    // it.
+    // It keeps an index or is a note, so no key's value depends on it. Users never see it.
     kBookkeeping = 1 << 10,
   };
 
@@ -196,6 +198,9 @@ constexpr auto MakeKindTable() {
       put(kPutPlaced, "", "", MemberKind::kPlaced, kValue | kBookkeeping),
       erase(kDeletePlaced, "", "", MemberKind::kPlaced, kBookkeeping),
       put(kMoveSetMember, "", "", MemberKind::kSetMember, kValue | kBookkeeping),
+
+      T{kNoteWrite, "", "", kBookkeeping, kNone, {}},
+      T{kNoteReplay, "", "", kValue | kBookkeeping, kNone, {}},
   };
 }
 
@@ -213,6 +218,9 @@ constexpr bool IsDelete(EffectKind kind) {
 constexpr bool IsBookkeeping(EffectKind kind) {
   return TraitsOf(kind).Has(KindTraits::kBookkeeping);
 }
+constexpr bool IsNote(EffectKind kind) { return TraitsOf(kind).op == RowOp::kNone; }
+// Whether somebody has written its key, even if to no effect.
+constexpr bool ShowsWrite(EffectKind kind) { return !IsBookkeeping(kind) || IsNote(kind); }
 constexpr bool MayWrite(EffectKind kind, FormatLevel level) {
   return TraitsOf(kind).level <= level;
 }

@@ -22,6 +22,8 @@ class RowMap::MapCursor final : public Cursor {
 void RowMap::Apply(const Effect& effect) {
   change_.Assign(effect);
   switch (change_.op) {
+    case RowChange::Op::kNone:
+      break;
     case RowChange::Op::kPut:
       Set(change_.key, Bytes(change_.value_head).append(change_.value_tail));
       break;

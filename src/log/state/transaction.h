@@ -122,6 +122,9 @@ class Transaction {
   // Puts or deletes one, or deletes all. Throws as soon as EndEntry would.
   virtual void ChangeMembers(const Effect& effect) = 0;
 
+  // Adds an effect that changes nothing. See log/state/kinds.h.
+  virtual void AddNote(const Effect& /*note*/) {}
+
   // Deletes those of these collections that have expired, and files the others' deadlines, in an
   // entry of its own. No key changes, so no watch notices. See log/state/sweep.h.
   virtual void TidyHashes(std::span<const Bytes> keys, std::optional<BytesView> filed_below) = 0;

@@ -4,16 +4,17 @@ namespace harbor {
 
 std::shared_ptr<KeyWatch> WatchTable::Watch(BytesView key, Deadline deadline) {
   Tidy();
-  std::weak_ptr<uint64_t>& slot = changes_[Bytes(key)];
-  std::shared_ptr<uint64_t> changes = slot.lock();
-  if (!changes) slot = changes = std::make_shared<uint64_t>(0);
-  return std::make_shared<KeyWatch>(KeyWatch{Bytes(key), deadline, changes, *changes});
+  std::weak_ptr<EffectCounts>& slot = changes_[Bytes(key)];
+  std::shared_ptr<EffectCounts> counts = slot.lock();
+  if (!counts) slot = counts = std::make_shared<EffectCounts>();
+  return std::make_shared<KeyWatch>(KeyWatch{Bytes(key), deadline, counts, *counts});
 }
 
 bool WatchTable::Changed(const KeyWatch& watch) const {
   const auto found = changes_.find(watch.key);
-  return found == changes_.end() || found->second.lock() != watch.changes ||
-         *watch.changes != watch.changes_at_start;
+  return found == changes_.end() || found->second.lock() != watch.counts ||
+         watch.counts->changes != watch.at_start.changes ||
+         (watch.sees_notes && watch.counts->notes != watch.at_start.notes);
 }
 
 void WatchTable::NoteEffects(BytesView effects) {
@@ -21,7 +22,9 @@ void WatchTable::NoteEffects(BytesView effects) {
   while (const auto effect = TakeEffect(effects)) {
     const auto found = changes_.find(effect->key);
     if (found == changes_.end()) continue;
-    if (const auto changes = found->second.lock()) ++*changes;
+    if (const auto counts = found->second.lock()) {
+      ++(IsNote(effect->kind) ? counts->notes : counts->changes);
+    }
   }
 }
 

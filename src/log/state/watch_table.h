@@ -6,12 +6,18 @@
 
 namespace harbor {
 
+struct EffectCounts {
+  uint64_t changes = 0;
+  uint64_t notes = 0;
+};
+
 // May be dropped on any thread.
 struct KeyWatch {
   Bytes key;
   Deadline deadline;  // Of the key, when the watch began.
-  std::shared_ptr<const uint64_t> changes;
-  uint64_t changes_at_start = 0;
+  std::shared_ptr<const EffectCounts> counts;
+  EffectCounts at_start;
+  bool sees_notes = false;  // A client's watch does not, as in Redis.
 };
 
 // Counts the changes to the keys that are being watched.
@@ -25,7 +31,7 @@ class WatchTable {
   void Tidy();
 
  private:
-  std::map<Bytes, std::weak_ptr<uint64_t>, std::less<>> changes_;
+  std::map<Bytes, std::weak_ptr<EffectCounts>, std::less<>> changes_;
   size_t calls_until_tidy_ = 0;
 };
 

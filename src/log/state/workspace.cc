@@ -212,6 +212,11 @@ class LogWorkspace final : public Workspace, private KeyReader {
     CheckEntry();
   }
 
+  void AddNote(const Effect& note) override {
+    HARBOR_CHECK(IsNote(note.kind));
+    if (note.key.size() <= kMaxKeyBytes) Add(note);
+  }
+
   void AllowRows(uint64_t rows) override {
     rows_allowed_ = rows;
     rows_passed_ = 0;

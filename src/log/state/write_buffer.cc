@@ -156,6 +156,11 @@ void WriteBuffer::Put(BytesView row_key, BytesView value) {
 }
 
 void WriteBuffer::AddChange(const RowChange& change, uint64_t hash) {
+  if (change.op == RowChange::Op::kNone) {
+    // An heir reads notes too, so they must bring a checkpoint nearer.
+    bytes_ += sizeof(Version) + change.key.size();
+    return;
+  }
   if (change.op == RowChange::Op::kPatch) return AddPatch(change, hash);
   if (change.op == RowChange::Op::kDeletePrefix) bytes_ += kReadCostBytes;
   Add(change.key, hash, change.op != RowChange::Op::kPut, change.value_head, change.value_tail);

@@ -15,6 +15,16 @@ std::string Put(std::string_view key, std::string_view value) {
   return fmt::format(R"({{"op":"set","key":"{{b}}{}","value":"{}"}})", key, value);
 }
 
+// The header of the hash `h`. A deadline of a few ms has long passed.
+std::string Header(int fields, WallMs expires_ms = 0) {
+  return fmt::format(R"({{"op":"set_hash","key":"{{b}}h","field_count":{}{}}})", fields,
+                     expires_ms == 0 ? "" : fmt::format(R"(,"expires_ms":{})", expires_ms));
+}
+
+std::string Field(std::string_view name) {
+  return fmt::format(R"({{"op":"set_field","key":"{{b}}h","field":"{}","value":""}})", name);
+}
+
 // A primary, and writes that it lacks since a fork at the time of MarkFork.
 class Aftermath : public Pasts {
  public:
@@ -31,6 +41,7 @@ class Aftermath : public Pasts {
     lost.writes.push_back({{lost.writes.size() + 1},
                            false,
                            ParseEffects(nlohmann::ordered_json::parse("[" + effects + "]"))});
+    lost.writes.back().position = lost.writes.size();
     return lost.writes.back();
   }
   void Set(const Bytes& key, const Bytes& value) {
@@ -40,6 +51,23 @@ class Aftermath : public Pasts {
     Transaction::Key found;
     Do(primary(), false, [&](Transaction& data) { found = data.Get("{b}" + key); });
     return found.type == KeyType::kNone ? "nil" : found.value;
+  }
+
+  void ForkWithHash() {
+    Do(primary(), true, [](Transaction& data) { data.SetField("{b}h", "a", ""); });
+    MarkFork();
+  }
+  Bytes FieldsOfHash() {
+    Bytes names;
+    Do(primary(), false, [&](Transaction& data) {
+      names.clear();
+      if (data.Get("{b}h").type != KeyType::kHash) return;
+      data.ScanFields("{b}h", "", [&](BytesView name, BytesView) {
+        names += name;
+        return true;
+      });
+    });
+    return names;
   }
 
   Task<> RunOn(harbor::Site& site) {
@@ -77,15 +105,15 @@ TEST(Replays, WithholdWhatConflictsOrIsUncertainAndAllThatBuildsOnIt) {
   after.Set("repeated", "1");
   after.TrimAll(after.primary());
 
-  const Fates expected{kApplied, kConflict, kBlocked, kUncertain, kBlocked, kPresent, kApplied};
+  const Fates expected{kApplied, kConflict, kBlocked, kUncertain, kBlocked, kConflict, kConflict};
   EXPECT_EQ(after.Replay(), expected);
   EXPECT_EQ(
       after.Get("a") + after.Get("taken") + after.Get("c") + after.Get("d") + after.Get("repeated"),
-      "1newnilnil2");
+      "1newnilnil1");
 
   after.Set("a", "later");
   EXPECT_EQ(after.Replay(),
-            (Fates{kPresent, kConflict, kConflict, kUncertain, kBlocked, kPresent, kPresent}));
+            (Fates{kPresent, kConflict, kConflict, kUncertain, kBlocked, kConflict, kConflict}));
   EXPECT_EQ(after.Get("a"), "later");
 }
 
@@ -120,6 +148,61 @@ TEST(Replays, ReviveNoKeyThatHasExpired) {
   EXPECT_EQ(after.Get("session") + after.Get("a") + after.Get("text") + after.Get("token"),
             "nilnilnilnil");
   EXPECT_EQ(after.Replay().back(), kPresent);
+}
+
+TEST(Replays, KnowTheirOwnWritesThoughTheyHadOtherEffects) {
+  Aftermath after;
+  for (const char* paid : {"1", "2"}) {
+    after.Lose(R"({"op":"set","key":"{b}lock","value":"","expires_ms":5})");
+    after.Lose(R"({"op":"delete","key":"{b}lock"},)" + Put("paid", paid));
+  }
+  EXPECT_EQ(after.Replay(), Fates(4, kApplied));
+  EXPECT_EQ(after.Replay(), Fates(4, kPresent));
+}
+
+TEST(Replays, UndoNoNewerWriteThatChangedNothing) {
+  Aftermath after;
+  after.Lose(Put("session", "1"));
+  after.Do(after.primary(), true,
+           [](Transaction& data) { data.AddNote({EffectKind::kNoteWrite, "{b}session"}); });
+  after.TrimAll(after.primary());
+  EXPECT_EQ(after.Replay(), Fates{kConflict});
+}
+
+TEST(Replays, DeleteNoKeyByADeadlineThatWasPutOff) {
+  Aftermath after;
+  after.ForkWithHash();
+  after.Lose(Header(1, 5));
+  // A clock has stepped, but these writes show that the key was there.
+  after.Lose(Field("a")).time_ms = WallNow();
+  after.Lose(Field("b") + "," + Header(2, 5)).time_ms = WallNow();
+  LostWrite& persist = after.Lose(Header(2));
+  persist.fate = kUncertain;
+  EXPECT_EQ(after.Replay(), (Fates{kBlocked, kBlocked, kBlocked, kUncertain}));
+  EXPECT_EQ(after.FieldsOfHash(), "a");
+  persist.fate = kPlanned;
+  EXPECT_EQ(after.Replay(), Fates(4, kApplied));
+  EXPECT_EQ(after.FieldsOfHash(), "ab");
+}
+
+TEST(Replays, FollowAKeyThatIsAmendedExpiresAndIsMadeAnew) {
+  Aftermath after;
+  after.ForkWithHash();
+  after.Lose(Header(1, 5));
+  after.Lose(Field("a") + "," + Put("paid", "1"));
+  after.Lose(Field("b") + "," + Header(1)).time_ms = WallNow();
+  EXPECT_EQ(after.Replay(), Fates(3, kApplied));
+  EXPECT_EQ(after.FieldsOfHash() + after.Get("paid"), "b1");
+}
+
+TEST(Replays, DeleteNoCollectionByTheRowOfAnExpiredString) {
+  Aftermath after;
+  after.Lose(Field("a") + "," + Header(1)).time_ms = WallNow();
+  LostWrite& row = after.Lose(R"({"op":"set","key":"{b}h","value":"","expires_ms":5})");
+  row.is_rows = true;
+  row.time_ms = WallNow();
+  EXPECT_EQ(after.Replay(), Fates(2, kApplied));
+  EXPECT_EQ(after.FieldsOfHash(), "a");
 }
 
 TEST(Replays, PatchNoValueWhoseRowIsUncertain) {

@@ -279,6 +279,27 @@ TEST(Restores, NeverUndoAWriteThatRacesWithTheirOwn) {
   EXPECT_EQ(outcomes.size(), 2);
 }
 
+TEST(Restores, NeverUndoARacingWriteThatChangesNothing) {
+  Pasts pasts;
+  harbor::Site console = Pasts::Console(pasts.primary());
+  std::set<WriteOutcomes::Outcome> outcomes;
+  for (Duration delay{}; delay < 20ms; delay += 100us) {
+    const LogDescription log = *pasts.Attempt(console.CallOwner(DescribeLog{}));
+    const RestoreParts request{{},
+                               {log.end.position, log.history.IdAt(log.end.position)},
+                               {{SampleKey("{b}", KeyType::kString, 1)}}};
+    Scope scope;
+    const Future<WriteOutcomes> reply = Start(scope, console.CallOwner(request));
+    pasts.RunFor(delay);
+    pasts.Do(pasts.primary(), true, [](Transaction& data) {
+      if (!data.Delete("{b}")) data.AddNote({EffectKind::kNoteWrite, "{b}"});
+    });
+    outcomes.insert(pasts.Attempt(reply.Get())->outcomes.at(0));
+    ASSERT_FALSE(pasts.Has(pasts.primary(), "{b}")) << delay.count();
+  }
+  EXPECT_EQ(outcomes.size(), 2);
+}
+
 Task<> ReadAll(harbor::Site& site, Filter filter, std::map<Bytes, KeyState>& all, Branch branch) {
   KeySource source(site, branch.LogFor(Pasts::kLog), std::move(filter));
   for (std::vector<HeldPart> page; !(page = co_await source.Next()).empty();) {
