@@ -13,12 +13,13 @@ Only the chosen options were built for these verbs, so the others have no figure
 | --- | --- | --- |
 | The way in | A Redis client with a script, as the study had it. Or the operator's calls to each log's owner. | The calls. They need no password, put keys of many slots in one commit, and run in the simulator. |
 | Guarding a write | Compare a digest of the value. Or demand that no entry since some position has changed the key. | The position. A replay has no old value to compare, and a digest cannot guard a collection between its parts. The owner watches the keys, searches its log up to there outside its turn, and then writes. |
+| One guard for imports too | Give an import the position, or a restore the digest. | Neither. A digest misses a write of the same value. By position, each of an import's copiers would search all the others' entries, and a part repeated after a takeover would start its key again. |
 | Deadlines | As dates, or as the log's own times. | The log's times, which both sites share. By dates, a clock that has stepped a month ahead would delete what it restores. |
 | A killed restore | Store its plan, or plan again. | Plan again, since restored keys drop out of it. The price is that a second run restores a key that the first skipped. |
 | A large collection | Build it under another name, or in place. | In place. A rename writes every element again in one entry, so it would not fit. Readers see the parts arrive. |
 | The branch's name | One for each run, or a fixed one. | Fixed, so the next run removes what a killed one left. Two restores cannot run at once. |
 | A replay's fork | Guess it from the new primary's terms, or write it in the export. | The export. It leaves out heartbeats, so its first position does not tell the fork. The term also proves that the file is this cluster's. |
-| A second replay | A marker key, a file of progress, or the log. | The log. An entry that equals the next lost write of all its keys is that write. |
+| A second replay | A marker key, a file of progress, or the log. | The log. An entry that equals the next lost write of all its keys is that write. That was wrong, and [marks replaced it](notes-in-entries.md). |
 
 ## Wrong guesses
 

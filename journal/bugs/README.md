@@ -502,5 +502,9 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A deposed primary's abandoned writes became the latest backup](backup-from-a-deposed-primary.md)
 - [An export from a standby with a lagging log was no one moment](export-of-a-lagging-standby-is-torn.md)
 - [An import could show the source's password](import-shows-a-password.md)
+- [A replay deleted a key that both sites had kept](replay-expires-a-key-that-both-sites-kept.md)
+- [A replay overwrote a newer write that looked like a lost one](replay-overwrites-a-newer-write-that-looks-lost.md)
+- [A second replay listed applied payments as conflicts](second-replay-calls-applied-payments-conflicts.md)
+- [A restore undid a later write that had changed nothing](restore-undoes-a-write-that-changed-nothing.md)
 - [A backup took a lagging log for one that had stopped](backup-gives-up-on-a-late-log.md)
 - [A time just before a plain promotion was no moment](past-time-before-a-promotion-is-torn.md)

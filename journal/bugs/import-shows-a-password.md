@@ -6,6 +6,6 @@
 
 **Cause** Both passed on text that might hold a password.
 
-**Fix** The error of a failed login ends before the repeated arguments, and the trail hides what follows `,password=`.
+**Fix** The error of a failed login ends before the repeated arguments, and the trail hides every setting that follows an address. At first it hid only `,password=`, and so stored `,Password=` and `;pwd=`.
 
 **Test** `test_tls_and_passwords_on_both_sides`, which failed before, and `AuditedRun.LeavesOutLoginsAndQueries`.
