@@ -8,4 +8,5 @@
 
 **Tried** Stopping the branch a whole reserve sooner, which stays. The stall was then 18 s.
 
-**Test** None shows the stall. `Branches.GetNoSpaceWhileTheMirrorStillHasSome` checks the room that is left.
+**Test** `OpenBug.ABranchThatIsWrittenUntilItIsFullStallsTheMirror` is an expected failure. There a write waits up to 1.8 s beside a full branch, and 0.08 s without. The simulator did not show a stall as long as the real one.
+`Branches.GetNoSpaceWhileTheMirrorStillHasSome` checks the room that is left.

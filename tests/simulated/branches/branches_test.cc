@@ -2,6 +2,10 @@
 
 #include "cli/operate/branches.h"
 
+#include <gtest/gtest-spi.h>
+
+#include <random>
+
 #include "cluster/members/landing_streams.h"
 #include "node/log_host.h"
 #include "testkit/simulator/clocks_fixture.h"
@@ -336,6 +340,58 @@ TEST(Branches, GetNoSpaceWhileTheMirrorStillHasSome) {
   drill.Use(log, 0);
   ASSERT_TRUE(drill.Drop().ok());
   drill.End();
+}
+
+class SetNoise final : public Job {
+ public:
+  SetNoise(int key, int seed) : key_(key), seed_(seed) {}
+  void Run(Transaction& transaction) override {
+    Bytes value(16 * kKiB, 0);
+    std::ranges::generate(value, std::mt19937(seed_));
+    transaction.SetString(fmt::format("noise{}", key_), value, 0);
+    transaction.EndEntry();
+  }
+
+ private:
+  const int key_;
+  const int seed_;
+};
+
+Task<Position> SubmitNoise(Node& owner, LogId log, int key, int seed) {
+  co_return co_await owner.Find(log)->Submit(std::make_shared<SetNoise>(key, seed)).Get();
+}
+
+// Of a mirror that only overwrites one key, on disks that hold some seconds of its writes.
+Duration LongestWaitOnTinyDisks(bool fills_branch) {
+  Plan plan = WithSmallTables();
+  plan.options.blocks.disk_reserve = 128 * kKiB;
+  plan.engine.buffer_bytes = 64 * kKiB;
+  Drill drill(plan);
+  const LogId branch = drill.Create();
+  for (Node& node : drill.dr().nodes()) {
+    node.machine.drive().capacity = node.machine.drive().UsedBytes() + 896 * kKiB;
+  }
+  const auto set = [&](Node& owner, LogId log, int key, int seed) {
+    drill.RunFor(20ms);
+    return drill.Attempt(owner.machine.Call(SubmitNoise(owner, log, key, seed)));
+  };
+  for (int key = 0; fills_branch && key < 500; ++key) {
+    std::ignore = set(drill.OwnerOf(branch), branch, key, key);
+  }
+  Duration longest{};
+  for (int i = 0; i < 150; ++i) {
+    const Position last = *set(drill.Owner(drill.primary()), Scenario::kLog, 0, i);
+    const Duration began = drill.world().elapsed();
+    drill.RunUntil([&] { return drill.Watermark() >= last; }, 10s);
+    longest = std::max(longest, drill.world().elapsed() - began);
+  }
+  return longest;
+}
+
+TEST(OpenBug, ABranchThatIsWrittenUntilItIsFullStallsTheMirror) {
+  EXPECT_LT(LongestWaitOnTinyDisks(/*fills_branch=*/false), 500ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(LongestWaitOnTinyDisks(/*fills_branch=*/true), 500ms),
+                          "Longest");
 }
 
 TEST(Branches, LostDataOfOneStopsNeitherTheMirrorNorTheDrop) {
