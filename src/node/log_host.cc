@@ -386,8 +386,12 @@ Task<> LogHost::UntilStopped(Held& held) {
 
 Task<> LogHost::RecordEnds(Held& held) {
   LogStore* store = held.store();
-  const std::optional<Pointer> pointer =
+  std::optional<Pointer> pointer =
       store != nullptr ? store->Freeze() : EndsOfUnfinishedTakeover(*held.context);
+  if (pointer && held.open && held.open->open_log.state().grant.is_own()) {
+    const LogEntries& entries = held.open->open_log.entries;
+    pointer->ends->grant_is_spent = entries.stored() == entries.last();
+  }
   // A standby stores landed entries without the turn.
   if (!held.quiet || !held.open->open_log.state().settings.TakesWrites()) held.Close();
   if (!pointer) co_return;

@@ -6,7 +6,8 @@
  * Any request or receipt may be delayed for ever, or repeated. An owner has one batch under way. It sends that to
  * any of its grant's streams, or to several, and may store it in the log's own stripes at any moment.
  * The first owner may end its grant and make another. An heir may serve only reads, as below full width.
- * With LOSS, an operator may give up what stream 0 held.
+ * With LOSS, an operator may give up what stream 0 held. With STOPS, an owner may stop and tell etcd that its grant
+ * is spent, which etcd may forget.
  *
  * The invariants:
  *   nothing_lost    An entry that was acknowledged or shown is at its position in every later owner's log,
@@ -30,6 +31,7 @@
  *   LOSS_UNTOLD       a stream does not remember that it lost data (with LOSS)
  *   LOSS_IN_MEMORY    only the lander that gave the data up does, as if it served only reads (with LOSS)
  *   OPEN_AFTER_LOSS   a grant forgets a stream's loss without storing first (with LOSS)
+ *   SPENT_UNSTORED    an owner calls its grant spent before it has stored what landed (with STOPS)
  *
  * Assumed, since takeover.pml checks it: a log or a stream is a register that only its newest owner can
  * write, and a proof of ownership succeeds only for that owner.
@@ -64,6 +66,7 @@
 byte log[POSITIONS], stored;
 byte granted, named, since; /* the directory's grant, its streams, and stream 0's epoch when it was made */
 byte landed[STREAMS];
+bool spent;
 byte lost_in;               /* stream 0's last epoch that gave up data */
 byte claimed, owner, epoch; /* `owner` has fenced the log's directory and extents */
 byte opened;                /* stream 0's last epoch whose takeover has finished */
@@ -121,6 +124,9 @@ active proctype Handoffs() {
 #endif
      }
   :: d_step { opened < epoch -> opened = epoch }
+#ifdef STOPS
+  :: spent = false
+#endif
 #ifdef LOSS
   :: d_step { epoch + 1 < EPOCHS -> epoch++; opened = epoch; landed[0] = 0;
 #ifndef LOSS_UNTOLD
@@ -209,12 +215,12 @@ proctype Pair(byte o; byte l) {
 #ifdef ONE_STREAM
 #define HeardEnough(o) (named == 0 || heard[o] != 0)
 #else
-#define HeardEnough(o) ((heard[o] & named) == named)
+#define HeardEnough(o) (spent || (heard[o] & named) == named)
 #endif
 
 /* Sets `entry` to what has landed at the heir's next position, or 0 at a gap. */
 inline FindNext(o) {
-  entry = (granted && shown[o] < POSITIONS && Has(pulled[o], Batch(granted, shown[o])) -> maker[granted] + 1 : 0);
+  entry = (granted && !spent && shown[o] < POSITIONS && Has(pulled[o], Batch(granted, shown[o])) -> maker[granted] + 1 : 0);
 #ifdef ANY_GRANT
   entry = (shown[o] < POSITIONS && Has(pulled[o], Batch(1, shown[o])) -> maker[1] + 1 : entry)
 #endif
@@ -234,7 +240,7 @@ inline Inherit(o, role) {
   for (i : 0 .. POSITIONS - 1) {
     Require(nothing_lost, reported || acked[i] == 0 || (i < shown[o] && (i >= stored || log[i] == acked[i])))
   }
-  if :: role == Writing -> granted = 0; named = 0; since = 0; freed = Bit(grants * POSITIONS) - 1 :: else fi;
+  if :: role == Writing -> spent = false; granted = 0; named = 0; since = 0; freed = Bit(grants * POSITIONS) - 1 :: else fi;
   i = 0; pulled[o] = 0; heard[o] = 0; told[o] = false; must_store[o] = false
 }
 
@@ -253,6 +259,11 @@ inline MakeGrant(o, set) {
 #define MayEnd(o) true
 #else
 #define MayEnd(o) (stored == shown[o])
+#endif
+#ifdef SPENT_UNSTORED
+#define IsSpent(o) true
+#else
+#define IsSpent(o) (stored == shown[o])
 #endif
 #ifdef LATE_RECEIPT
 #define Counted(o) (grants > 0 && maker[grants] == (o) -> grants : 0)
@@ -276,6 +287,10 @@ proctype Owner(byte o) {
   :: d_step { live[o] && o == 0 -> live[o] = 0; streams[o] = 0 }
   :: d_step { Writes(o) && o == owner && granted && !live[o] && MayEnd(o) ->
        granted = 0; named = 0; since = 0; freed = Bit(grants * POSITIONS) - 1 }
+#ifdef STOPS
+  :: d_step { Writes(o) && o == claimed && granted ->
+       spent = IsSpent(o); doing[o] = Reading; busy[o] = false; live[o] = 0; streams[o] = 0 }
+#endif
 
   :: d_step { doing[o] == Waiting && o == owner && o == claimed && HeardEnough(o) -> Inherit(o, Writing) }
   :: d_step { doing[o] == Waiting && o == owner && o == claimed && HeardEnough(o) && o + 1 < OWNERS &&

@@ -37,9 +37,12 @@ OWN_OLD_LOSS = f"{OWN_LOSS} POSITIONS=1 EPOCHS=3"
 OWN_HEDGES = "--model=own_grant EPOCHS=1 GRANTS=1"
 OWN_REGRANTS = "--model=own_grant EPOCHS=1 POSITIONS=1"
 OWN_HEIRS = "--model=own_grant POSITIONS=1 STREAMS=1 OWNERS=3"
+OWN_STOPS = f"{OWN_HEIRS} EPOCHS=1 STOPS"
 
 
-@pytest.mark.parametrize("defines", [OWN_LOSS, OWN_OLD_LOSS, OWN_HEDGES, OWN_REGRANTS, OWN_HEIRS])
+@pytest.mark.parametrize(
+    "defines", [OWN_LOSS, OWN_OLD_LOSS, OWN_HEDGES, OWN_REGRANTS, OWN_HEIRS, OWN_STOPS]
+)
 def test_own_grants_hold(defines):
     assert "no property fails" in check(defines)
 
@@ -63,6 +66,7 @@ def test_own_grants_hold(defines):
         f"{OWN_HEIRS} FOUND_FOR_READS",
         f"{OWN_HEIRS} ANY_GRANT",
         f"{OWN_HEIRS} ABSORB_LATE",
+        f"{OWN_STOPS} SPENT_UNSTORED",
     ],
 )
 def test_weakened_own_grants_fail(defines):

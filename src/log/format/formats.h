@@ -41,7 +41,10 @@ struct Pointer {
     End directory;
     End open;
     End spare;
-    HARBOR_FIELDS(directory, open, spare);
+    // The owner that stopped had stored all that it showed, so no heir needs its own grant. Below
+    // full width it cannot take that out of the directory.
+    bool grant_is_spent = false;
+    HARBOR_FIELDS(directory, open, spare, grant_is_spent);
   };
   // Why the log may have come further than the directory shows. It stays closed until `harbor
   // recover` finds the rest, or an operator gives that up.

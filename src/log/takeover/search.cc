@@ -61,6 +61,10 @@ class Search {
     searched_.has_directory = replay.records() > 0;
     if (searched_.has_directory) {
       found.state = std::move(replay.directory().state);
+      if (pointer.ends && pointer.ends->grant_is_spent && found.state.grant.is_own()) {
+        found.pointer->ends->grant_is_spent = true;
+        found.state.grant = {};
+      }
       ConnectToLanders(context_.cluster, found.state.grant);
       co_await RecoverLog(pointer.ends);
     }

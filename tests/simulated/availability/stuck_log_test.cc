@@ -1,6 +1,5 @@
 // A log that cannot commit, or cannot apply, still ends every request.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "node/log_messages.h"
@@ -122,10 +121,8 @@ TEST(StuckLog, ThatIsIdleStaysReadableThroughAHandoff) {
   ExpectReadsAfterAHandoffBelowFullWidth(InOwnStripes(QuietSite({1, 2}, 4)));
 }
 
-TEST(OpenBug, AHandoffBelowFullWidthWaitsForStreamsThatTheLogNoLongerNeeds) {
-  const Plan plan = QuietSite({1, 2}, 4);
-  if (plan.options.open_log.landing_bytes == 0) GTEST_SKIP();
-  EXPECT_NONFATAL_FAILURE(ExpectReadsAfterAHandoffBelowFullWidth(plan), "streams are not open");
+TEST(StuckLog, NeedsNoStreamAfterAHandoffBelowFullWidth) {
+  ExpectReadsAfterAHandoffBelowFullWidth(QuietSite({1, 2}, 4));
 }
 
 TEST(StuckLog, IsClaimedByAnotherIfItsHeirCannotReachEtcd) {

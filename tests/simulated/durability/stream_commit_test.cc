@@ -273,6 +273,20 @@ TEST_P(StreamCommit, APowerCutFromWhichMHoldersStayAwayLosesNothing) {
   }
 }
 
+TEST_P(StreamCommit, AHandoffBelowFullWidthKeepsWhatOnlyAStreamHolds) {
+  Start(WithSpareNodes(0));
+  const Position last = WriteToStream();
+  Node& owner = scenario_->Owner(site());
+  const auto is_idle = [&](Node& node) {
+    return &node != &owner && &node != &LanderOf(streams_[0]);
+  };
+  std::ranges::find_if(site().nodes(), is_idle)->machine.Crash();
+  scenario_->RunFor(5s);
+  site().SetDuty(owner, Duty::kDraining);
+  AwaitHeirOf(owner);
+  EXPECT_GE(scenario_->ReadAll(site()), last);
+}
+
 TEST_P(StreamCommit, BelowFullWidthReadsHaveWhatOnlyAStreamHolds) {
   Start(WithSpareNodes(0));
   const Position last = WriteToStream();
