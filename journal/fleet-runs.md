@@ -37,6 +37,14 @@ The promoted site took 197,000 requests a second on 38 cores, with a write p50 o
 Its run had a lag p99 of 338 ms and 106 µs, and its power cuts proved nothing. The test now asserts where the data is. The rehearsal did catch clients that named different starts, and a check of the flow that counted streams as logs.
 The machines were held for 32 minutes, which is 47 core-hours; 21 of those went on that attempt.
 
+### The second questions
+
+These too were written beforehand, for a cluster of the same size. The first run showed that one machine does not predict the answers.
+
+1. Commits now fall on the site's time, cold reads send fewer bytes, and a takeover has fewer round trips. What do those gain beside 05096af, where clocks differ and packets are dear?
+2. Do ten logs a node now hold up, with the default memory? And do they lose nothing in real losses of power, now that takeover has changed?
+3. Do these machines carry twice the rate for a minute, with a DR machine lost?
+
 ## A tenth of the size: 0a7ac44 beside a12d0b9
 
 One run each of `testkit/fleet`, on the same 22 virtual machines. [Scale](results-at-scale.md) has the set-up and the table. The median host had no CPU stolen, and the worst 4%.
