@@ -336,6 +336,8 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [An idle 3x log hid its position and entries once its owner died](idle-log-is-unreadable-after-one-node-dies.md)
 - [No test saw whether the journal's writes were synced](journal-sync-was-untested.md)
 - [A node with hundreds of logs rewrote every lap of its journal](hundreds-of-logs-rewrote-every-lap.md)
+- [Nodes raced for thousands of new logs, and none opened](new-logs-race-for-claims.md)
+- [A node's many logs left their shared commits under load](many-logs-leave-their-streams.md)
 - [Keys that were set just after a fast boot's correction lived longer](keys-set-after-a-correction-live-longer.md)
 - [A member killed just as it started etcd stalled a founding](kill-before-etcds-first-save-stalls-a-founding.md)
 - [A large last stripe stopped all reads below full width](large-last-stripe-stops-all-reads.md)
