@@ -364,6 +364,8 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [An operator's fast clock made an earlier promotion depose a later one](operators-clock-orders-promotions.md)
 - [Orphaned copies outlasted many sweeps under frequent handoffs](orphans-under-frequent-handoffs.md)
 - [Healthy nodes were shunned when all lacked cores](overload-shuns-healthy-nodes.md)
+- [A shunned node handed its stream to a node of the same slow machine](a-slow-machine-inherits-from-itself.md)
+- [When all holders were busy, every cold read was hedged](busy-holders-get-every-read-again.md)
 - [A boot that corrected part of an error expired keys, if the peer had gone ahead](partly-corrected-boot-expires-keys.md)
 - [A password file that was saved on Windows was misread](password-file-from-windows-is-misread.md)
 - [Nodes that were paused during a boot brought back the old time, and expired keys](paused-nodes-bring-back-the-old-time.md)
