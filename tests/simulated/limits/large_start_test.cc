@@ -149,7 +149,8 @@ TEST(LargeStart, NothingGrowsMuchFasterThanTheSite) {
   }
 }
 
-// With LARGE_START_NODES=2000 it compares that many with 500, and takes long.
+// With LARGE_START_NODES=2000 it takes long, and its logs open too late after `recover`. See
+// journal/many-logs.md.
 TEST(LargeStart, ANodeOfALargerStandbyMakesFewMoreCallsOnADayOfDisasters) {
   const char* asked = std::getenv("LARGE_START_NODES");
   const auto costs_of = [asked](size_t nodes) {
