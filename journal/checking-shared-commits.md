@@ -64,3 +64,5 @@ The faults were seen while the invariants were being worded, and Spin confirmed 
 
 One invariant was too strong at first: that a source's watermark covers nothing lost whenever the log has an owner. Spin refuted it.
 A source that hears nothing until after `accept-loss` keeps its old watermark until the standby answers a probe again. It confirms nothing new meanwhile, so the invariant was narrowed.
+
+After those fixes, 3,000 new seeds from 3,510,001 passed at f4d7d32b, and 3,000 from 3,530,001 at d1650380.

@@ -8,4 +8,4 @@
 
 **Fix** Once the members have settled, shared streams move apart, one at a time. A node's second stream is one on another machine than its first, if there is any.
 
-**Test** `LandingStreams.ANodesTwoEndOnDifferentMachines` and `Landing.StreamsThatHaveMetOnOneNodeArePartedAgain`.
+**Test** `LandingStreams.ANodesTwoEndOnDifferentMachines` and `Landing.StreamsThatHaveMetOnOneNodeArePartedAgain`. The second fails without the moves.
