@@ -42,7 +42,7 @@ class Server:
             sleep_until(at)
             self.slow_down(during)
             if before is not None:
-                self.require_flow(at, total(before, "harbor_entries_total"))
+                self.require_flow(at, before)
             for fault in plan.faults():
                 if fault.host == host.name and time.time() < at + fault.second:
                     self.suffer(fault, at)
@@ -68,17 +68,21 @@ class Server:
             turns = stuttering(host.name) if host.plan.stutter else capped(0.5)
             during.enter_context(slowed(host.pids(host.nodes), turns))
 
-    def require_flow(self, at: float, before: float) -> None:
+    def require_flow(self, at: float, before: dict[str, str]) -> None:
         """A host sees only its own logs, and may be slow, so a trickle will do."""
         plan = self.host.plan
         sleep_until(at + min(FLOW_SECONDS, plan.calm - LOOK_AHEAD_SECONDS))
         after = metrics(self.host)
-        served = re.findall(r'harbor_log_open\{.*log="(\d+)".* 1\n', "".join(after.values()))
-        # Streams have higher numbers than any log.
-        logs = sum(int(log) < plan.logs for log in served)
+        logs = len(self.served(before) & self.served(after))
         due = logs * plan.rate / plan.logs * (time.time() - at)
-        if (taken := total(after, "harbor_entries_total") - before) < due / 20:
+        taken = total(after, "harbor_entries_total") - total(before, "harbor_entries_total")
+        if taken < due / 20:
             raise RuntimeError(f"the load is not flowing: {taken:.0f} writes here, of {due:.0f}")
+
+    def served(self, texts: dict[str, str]) -> set[str]:
+        """Without the streams, whose numbers are higher than any log's."""
+        held = re.findall(r'harbor_log_open\{.*log="(\d+)".* 1\n', "".join(texts.values()))
+        return {log for log in held if int(log) < self.host.plan.logs}
 
     def can_bear_loss(self) -> bool:
         """Whether every stripe would stay readable, though earlier rebuilds may be unfinished."""
