@@ -476,6 +476,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A consistent cut compared times from two clocks](cut-compares-two-clocks.md)
 - [A new ruler put the site's time ahead, and keys expired early](restarted-ruler-expires-keys-early.md)
 - [A standby's idea of a log's time ran ahead of its source's](standby-gains-on-its-source.md)
+- [A slow first answer measured an outage short, so expired keys were served](slow-first-answer-serves-keys-late.md)
 - [A new primary that lost etcd was sent in a circle](founding-primary-without-etcd-is-sent-in-a-circle.md)
 - [A new primary awaited a peer that was removed](founding-primary-awaits-a-removed-peer.md)
 - [A following user's WATCH could get READONLY](following-user-gets-readonly.md)

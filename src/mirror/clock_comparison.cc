@@ -26,6 +26,8 @@ bool Plausible(const std::vector<Lead>& leads) {
 
 // For whole milliseconds. A lead must never gain by being passed on.
 constexpr int64_t kMarginMs = 2;
+constexpr int64_t kQuickTripMs = 100;
+constexpr Duration kQuickTripWait = 15s;
 
 }  // namespace
 
@@ -47,10 +49,12 @@ void ClockComparison::HearSink(const SinkTime& sink, Duration round_trip) {
   const int64_t drift_ms = drift_.TakeMs(Now());
   ahead_->least_ms = std::clamp(ahead_->least_ms - drift_ms, least_ms, most_ms);
   ahead_->most_ms = std::clamp(ahead_->most_ms + drift_ms, least_ms, most_ms);
-  // A gap is measured only once, so it waits for a quick trip.
   if (!ClocksAgree(ahead_->least_ms, ahead_->most_ms)) return;
 
   clock.HearPeer(sink.site.Plus(on_arrival_ms - std::midpoint(ahead_->least_ms, ahead_->most_ms)));
+  // A gap is measured only once, so it waits for a quick trip, unless the link has none.
+  if (ahead_->most_ms - ahead_->least_ms > kQuickTripMs && Now() < ahead_->since + kQuickTripWait)
+    return;
   LogClock& log = open_log_.executor.clock();
   for (const Lead& lead : sink.leads) {
     log.Hear({lead.spell, lead.ms - ahead_->most_ms}, std::nullopt);

@@ -41,6 +41,7 @@ class ClockComparison {
     TimeBase sink_base;
     int64_t least_ms = 0;
     int64_t most_ms = 0;
+    Instant since = Now();
   };
 
   OpenLog& open_log_;

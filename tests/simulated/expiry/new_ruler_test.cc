@@ -198,6 +198,23 @@ TEST(OpenBug, ARulerThatReturnsUndoesItsSuccessorsSmallStepBack) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(shift_ms, 0), "shift_ms");
 }
 
+TEST(Gap, IsNotMeasuredByAPeersSlowFirstAnswers) {
+  Clocks clocks;
+  clocks.SetFor(clocks.primary(), "lock", 40s);
+  const Duration due = clocks.world().elapsed() + 40s;
+  Clocks::Stop(clocks.primary(), /*new_boot=*/true);
+  clocks.RunFor(5s);
+  clocks.intercept = [](const Scenario::Message& message) {
+    const bool is_answer = message.from.site == "dr" && message.to.site == "primary";
+    return Scenario::Fate{.delay = is_answer ? 400ms : 0ms};
+  };
+  clocks.primary().BootStopped();
+  clocks.RunFor(10s);
+  clocks.intercept = nullptr;
+  clocks.RunFor(due + 100ms - clocks.world().elapsed());
+  EXPECT_FALSE(clocks.Has(clocks.primary(), "lock"));
+}
+
 TEST(SteadyClock, OfAStandbyThatRunsFastDoesNotGainOnItsSource) {
   SlowTime time(SlowLeg::kQuestion, Topology::kPair);
   const int64_t ahead_ms = time.LogAheadMs(time.primary());
