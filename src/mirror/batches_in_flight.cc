@@ -98,7 +98,8 @@ Task<> BatchesInFlight::LandOrSendOn(FlyingPtr flying, LogId stream) {
   flying->landing = true;
   ask(stream);
   const Instant crossed_at = Now() + TimeToCross();
-  Instant hedge_at = crossed_at + landers_.Patience();
+  // Each log has its own patience, but a bundle's hedges should share a message too.
+  Instant hedge_at = std::chrono::ceil<std::chrono::milliseconds>(crossed_at + landers_.Patience());
   const int factor = node_.HasManyLogs() ? kGiveUpFactorOfMany : kGiveUpFactor;
   Instant avoid_at = hedge_at + kHiccup;
   Instant give_up_at = crossed_at + factor * landers_.Patience();
