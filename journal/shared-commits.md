@@ -35,7 +35,8 @@ That build, with `bench/targets.py kill pause --fill 0.02 --no-check`. A kill's 
 
 Collecting from a live lander takes 1 ms. The last row misses the aim of 200 ms, and was 277 before the takeovers overlapped.
 In two of its three cases the heir waited 50 to 70 ms for the stream's sealed extents to be read and unpacked. In the third, the stream's own search took 80 ms, for a reason not found.
-The unpacking has since moved to other threads, which was not timed on an idle machine.
+The unpacking has since moved to other threads. On 92827a89 the log still opened after 109 to 189 ms on an idle machine, and the worst lag of three kills was 337 ms.
+In three traces on a busy one, the heir waited 22 to 52 ms for the stream, mostly while its open extent was searched. Its sealed ones took up to 14.
 
 ## Choices
 

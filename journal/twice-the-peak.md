@@ -41,6 +41,29 @@ So the window alone gains nothing there, as the sink's commits are then the limi
 
 **The price.** On a link that cannot carry a log's writes and half as much again, the queue is now up to 400 ms long, where it was about 100. Quiet logs on that link wait in it too.
 
+## Afterwards
+
+`bench/targets.py overload`, one run each. The first three rows are d1650380 on 32 quiet cores, for 10 s, and were not read back. The last two have 5 + 18 nodes on six cores of a busy machine, for 6 s, and were.
+
+| Where | Done, % of the peak: before; after | Worst lag, s; until the backlog is done | Shunned | Syncs at p99, at most, ms |
+| --- | --- | --- | ---: | ---: |
+| In memory | 101; 133 | 0.6; 0.6 | 0 | 100 |
+| One disk for all 60 nodes | **68; 82** | **2.4; 6.0** | 0 | 1,000 |
+| The same | 98; 414 | **1.5; 3.6** | **3** | 500 |
+| A third of the CPU stolen | 111; 109 | 0.7; 0.8 | 0 | 200 |
+| One disk of 40 MiB/s | 91; 109 | **3.0; 3.2** | 0 | 2,000 |
+
+No outcome was unknown. What is left [follows the disk](bugs/overload-on-one-saturated-disk.md).
+On the quiet cores the worst lag was 123 ms when a primary's owner was killed, 577 when it was paused, and 65 at p99 with a tenth of the nodes stuttering.
+
+## Small writes beside the largest
+
+One connection pipelines 15 MiB `SET`s to three `3x` nodes, and another sends a small one every 10 ms. Its p99 should be under 100 ms. On the quiet cores it was 146 and 149 with 256 MiB, and 137 and 128 with the default.
+It waits for one large commit. A trace on a busy machine split that into 2 to 18 ms to run it, 4 to 16 to compress, 5 to 30 to encode, about 30 to send, and 10 to 50 to write and sync.
+
+Encoding each copy on its own thread gave 121 and 145, which is within the noise, so it was dropped. Huge pages gave nothing that a busy machine could show.
+The aim needs a value to be stored before its entry takes a place in the log. That changes the format and takeover, and was not built.
+
 ## Not built
 
 | Option | Why not |
