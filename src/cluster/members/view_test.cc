@@ -1,5 +1,6 @@
 #include "cluster/members/view.h"
 
+#include "testkit/fakes/test_bytes.h"
 #include "testkit/fakes/test_errors.h"
 
 namespace harbor {
@@ -42,6 +43,19 @@ TEST(EtcdRecords, OfEarlierReleasesAreRead) {
                       Duty::kDraining};
   const Bytes earlier = FromHex("019da16ea172a161a16ca163a16809c305c20302c2");
   EXPECT_EQ(PackMeta(UnpackMeta<Member>(earlier)), PackMeta(member));
+}
+
+// Settings and roles pack themselves, so the snapshot of formats has only these fields' names.
+TEST(EtcdRecords, DerivedFieldsOfSettingsKeepTheirBytes) {
+  const Peer peer{"dr", {"h:1"}, {{"k"}}, 7, true};
+  Settings settings{3, ClusterId{4}, "p", {10, 4}, 400, 5, Role::kPrimary, 6, {peer}, 9};
+  settings.followed = {ClusterId{10}, 6, 11};
+  settings.role = RoleState(roles::GoingBack{8}, {ClusterId{10}, 7, 12});
+  settings.leader = "l";
+  settings.level = FormatLevel{1};
+  EXPECT_EQ(Hex(PackMeta(settings)),
+            "01dc00160304a170920a04cd01900503069196a2647291a3683a319191a16b07c3000809930a060b0090c0"
+            "900093089108930a070ca16cc092900001");
 }
 
 TEST(EtcdRecords, OfAnUnknownVersionAreRefusedAndLeaveTheViewAsItWas) {

@@ -68,7 +68,7 @@ void TellStory(uint64_t seed) {
 }
 
 TEST(BackupStories, WhatIsRestoredIsExactAndHasAllThatTheLastRunFound) {
-  for (const uint64_t seed : SeedRange("BACKUP_SEEDS", 15)) {
+  for (const uint64_t seed : SeedRange("BACKUP_SEEDS", 20)) {
     SCOPED_TRACE(seed);
     EXPECT_NO_THROW(TellStory(seed));
   }

@@ -13,8 +13,26 @@ namespace {
 using LateStreamBlocks = StreamCommitTest;
 INSTANTIATE_TEST_SUITE_P(Codes, LateStreamBlocks, testing::Values(Code{4, 2}));
 
+enum class LateNode : uint8_t { kOfALaterExtent, kOutsideTheDirectory };
+
+NodeId ChooseLate(LateNode which, const DirectorySnapshot& known, const DirectoryState& now) {
+  if (which == LateNode::kOfALaterExtent) {
+    const Extent later = now.extents.at(now.segments.back().extent);
+    HARBOR_CHECK(later.id > known.state.spare->id);
+    return later.holders[1].node;
+  }
+  std::optional<NodeId> late;
+  for (const Extent& extent : {*known.state.open, *known.state.spare}) {
+    for (const Holder& holder : extent.holders) {
+      if (std::ranges::count(known.self.holders, holder.node, &Holder::node) > 0) continue;
+      late = holder.node;
+    }
+  }
+  return late.value();
+}
+
 // Yields the end of the log on the disks that go back.
-Position RecoverAndMeetLaterBlocks(Scenario& scenario, Site& site, LogId stream,
+Position RecoverAndMeetLaterBlocks(Scenario& scenario, Site& site, LogId stream, LateNode which,
                                    const std::function<void()>& write) {
   const Position kept = scenario.ReadAll(site);
   const DirectorySnapshot known = *scenario.Attempt(ReadDirectory(site, stream));
@@ -26,9 +44,7 @@ Position RecoverAndMeetLaterBlocks(Scenario& scenario, Site& site, LogId stream,
     write();
   }
   const DirectoryState now = scenario.Attempt(ReadDirectory(site, stream))->state;
-  const Extent later = now.extents.at(now.segments.back().extent);
-  HARBOR_CHECK(later.id > known.state.spare->id);
-  Node* late = &site.node(later.holders[1].node);
+  Node* late = &site.node(ChooseLate(which, known, now));
 
   for (Site& each : scenario.sites()) {
     for (Node& node : each.nodes()) {
@@ -58,16 +74,19 @@ TEST_P(LateStreamBlocks, StopTheLogsThatOpenedWithoutThem) {
   plan.options.open_log.extent_bytes = kKiB;
   plan.every_value_bytes = 100;
   plan.engine.buffer_bytes = kMiB;
-  Start(plan);
-  const LogId stream = streams_[0];
-  const Position kept =
-      RecoverAndMeetLaterBlocks(*scenario_, site(), stream, [this] { WriteToStream(); });
-  EXPECT_EQ(site().Owner(kLog), nullptr);
+  for (const LateNode which : {LateNode::kOfALaterExtent, LateNode::kOutsideTheDirectory}) {
+    SCOPED_TRACE(Raw(which));
+    Start(plan);
+    const LogId stream = streams_[0];
+    const Position kept =
+        RecoverAndMeetLaterBlocks(*scenario_, site(), stream, which, [this] { WriteToStream(); });
+    EXPECT_EQ(site().Owner(kLog), nullptr);
 
-  ASSERT_TRUE(Accept(*scenario_, site(), stream, FindLost(site(), stream)->remedy).ok());
-  scenario_->Await("the log's loss", [&] { return FindLost(site(), kLog).has_value(); });
-  ASSERT_TRUE(Accept(*scenario_, site(), kLog, AcceptedLoss::kTail).ok());
-  EXPECT_GE(scenario_->ReadAll(site()), kept);
+    ASSERT_TRUE(Accept(*scenario_, site(), stream, FindLost(site(), stream)->remedy).ok());
+    scenario_->Await("the log's loss", [&] { return FindLost(site(), kLog).has_value(); });
+    ASSERT_TRUE(Accept(*scenario_, site(), kLog, AcceptedLoss::kTail).ok());
+    EXPECT_GE(scenario_->ReadAll(site()), kept);
+  }
 }
 
 // Here k disks stay true, so the stripe decodes once the last of them is back.
@@ -159,7 +178,7 @@ TEST_P(LateStreamBlocks, StopAStandbysLogsToo) {
     return Fate{.lost = message.method == Land::kMethod &&
                         Unpack<Land>(message.request).stream != stream};
   };
-  RecoverAndMeetLaterBlocks(scenario, dr, stream.value(), write);
+  RecoverAndMeetLaterBlocks(scenario, dr, stream.value(), LateNode::kOfALaterExtent, write);
   EXPECT_EQ(dr.Owner(kLog), nullptr);
 
   ASSERT_TRUE(Accept(scenario, dr, *stream, FindLost(dr, *stream)->remedy).ok());
