@@ -34,6 +34,21 @@ One stream on the standby gained little, since hedges and senders that had seen 
 
 With one log at 50,000 a second, batches went to the sink, with a trailer, 111 times a second. **Letting a site of few logs land 4 MiB a second, once a round,** took the standby from 29.6 to 19.7 µs, and the worst lag's p99 from 58 to 60 ms.
 
+## Results
+
+**The aims of 2 and 2.5 times less CPU than 0.3.0 are missed.** These are three runs of 9fe9cbb8, which has other work too, on a quiet machine: `bench/targets.py cpu mixed --seconds 8 --fill 0.03`.
+Nothing ran in turns with them. The [earlier figures](results-of-shared-commits.md) are from another such machine, and longer runs.
+
+| | µs a request | Before | Write p99, ms | Before | Worst lag p99, ms | Before |
+| --- | --- | --- | --- | --- | --- | --- |
+| Blind | 44.3, 45.0, 45.7 | 46 to 51 | 18.9, 18.7, 23.8 | 17 to 18 | 68, 67, 79 | 62 to 64 |
+| Mixed | 55.3, 53.5, 49.3 | 64 to 65 | 27.9, 23.6, 19.5 | 26 to 45 | 74, 69, 68 | 73 to 77 |
+
+So the blind row's tails may have got worse, which was not traced. The landers' longer waits for late senders are the first suspect.
+On 20 + 40 nodes, one run each on d1650380 gave a lag of 64 ms when healthy, 65 with a tenth stuttering (241 in the first 10 s), 123 after a kill and 577 after a pause.
+
+**Wrong guess:** that CPU would fall in step with the wake-ups. A node now has about 800 a second, and a blind write costs only about a tenth less.
+
 ## Not taken
 
 | Option | Why |
