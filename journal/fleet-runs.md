@@ -45,6 +45,32 @@ These too were written beforehand, for a cluster of the same size. The first run
 2. Do ten logs a node now hold up, with the default memory? And do they lose nothing in real losses of power, now that takeover has changed?
 3. Do these machines carry twice the rate for a minute, with a DR machine lost?
 
+### The second answers
+
+One run each, on other machines of the same sizes. They were noisier: the median host had 4 to 7% of its CPU stolen, and one client up to 55%. The logs of a node now shared a client's connection, which they had not in the first run.
+
+| Milliseconds, unless stated | 05096af | 99c9860 | 99c9860 | 99c9860, 410 logs | Aim |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `storage.memory`; seconds | 256 MiB; 150 | 256 MiB; 150 | 1 GiB; 150 | 1 GiB; 90 | |
+| Worst log's lag: p50, p99 | 89, **180** | 88, 270 | 91, 287 | 140, 2,470 | p99 200 |
+| Its p99 before any fault | 145 | 151 | 208 | 1,041 | |
+| Write: p50, p99 | 55, 291 | 53, 209 | 42, 254 | 81, 999 | p99 50 |
+| Worst lag when a DR machine is lost; goes silent | 183; 177 | 232; 283 | 205; 188 | 259; 1,599 | 250 |
+| When a primary server is killed; a machine goes silent | **390**; 1,142 | 860; 890 | 550; 1,108 | 1,622; 3,342 | 400; 800 |
+| Server CPU a request, µs: primary + DR | 77 + 38 | 64 + 35 | 58 + 29 | 69 + 42 | 50 in all |
+| The unpaced fill, s | **44** | 62 | 57 | 36 | |
+
+The third column lacks the CPU of one DR host in 20. Its check of the flow gave a false alarm, for logs that it had only just been given.
+
+1. **The gain in CPU is still 1.2 times, and this time 05096af had the lower lag.** In the first run it had the higher one, so single runs do not rank them. The two kills made the difference.
+   In one, the dead node had a stream too, which opened after 147 ms and moved again a second later. In the other, the same log went to the same heir on both builds, and opened in 288 ms against 85.
+   The fill was 1.4 times slower than on 05096af in both runs. It keeps 1,000 writes in flight for each log, so it shows the time of a commit.
+2. **Ten logs a node are much better than before, but far from the aim.** [Where writes wait](where-writes-wait.md) traces part of their failovers to etcd.
+   No loss of power lost anything: the primary had all 18.8 million acknowledged writes, and DR all 18.4 million covered ones. A DR machine's cost 326 ms of lag, a primary machine's 3,113, and the whole primary's 16,241.
+3. **Twice the rate was not carried.** Of 400,000 a second, 384,000 were acknowledged in time, and the write p99 was 16 s. The busiest host had 8% of its time left. The lag held: 247 ms at p99 and 368 at worst, with a primary server killed too. A request then cost 59 µs.
+
+The promoted site took the full rate on 38 cores, with a write p99 of 1,278 ms. The machines were held for 23 minutes, which is 34 core-hours.
+
 ## A tenth of the size: 0a7ac44 beside a12d0b9
 
 One run each of `testkit/fleet`, on the same 22 virtual machines. [Scale](results-at-scale.md) has the set-up and the table. The median host had no CPU stolen, and the worst 4%.

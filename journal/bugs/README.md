@@ -207,6 +207,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A transaction committed without a script that its node did not know](transaction-commits-without-an-unknown-script.md)
 - [A transaction that spanned a promotion committed without its script](transaction-commits-without-its-script.md)
 - [A fenced owner wrote past a gap, and its heir aborted](fenced-owner-writes-past-a-gap.md)
+- [After a power cut, logs took no write for as long again as it had lasted](read-during-a-new-term-stalls-the-log.md)
 - [Repair put a third block in a rack, beside a holder that it did not know](block-placed-beside-an-unknown-holder.md)
 - [Below full width, seconds of acknowledged keys gave errors](joined-run-hides-acknowledged-keys.md)
 - [A recovered standby served on after its stream turned out to have had more](recovered-standby-ignores-its-streams-witness.md)

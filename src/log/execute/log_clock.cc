@@ -138,6 +138,10 @@ bool LogClock::Aligned() const {
 }
 
 Task<> LogClock::Align() {
+  Mutex::Guard aligning = co_await aligning_.Lock();
+  // A lead holds only for the steady clock that it was heard by.
+  const auto base = site().base();
+  heard_meanwhile_.clear();
   const DirectoryState& state = directory_.state();
   const View& view = context_.cluster.view();
   Timing timing = Wanted();
@@ -159,6 +163,11 @@ Task<> LogClock::Align() {
   if (harbor::Now() < last_passed_at) co_await SleepUntil(last_passed_at);
   aligned_term_ = id;
   next_spell_ = NewSpell();
+  aligning.reset();
+  if (!base.IsSameAs(site().base())) co_return;
+  for (const auto& [spell, heard] : std::exchange(heard_meanwhile_, {})) {
+    Hear(heard.first, heard.second);
+  }
 }
 
 bool LogClock::IsDateDenied() const {
@@ -218,6 +227,10 @@ std::vector<Lead> LogClock::KnownLeads() const {
 }
 
 void LogClock::Hear(Lead least, std::optional<int64_t> slack_ms) {
+  if (aligning_.locked()) {
+    heard_meanwhile_[least.spell] = {least, slack_ms};
+    return;
+  }
   const DirectoryState& state = directory_.state();
   // A primary's own term says it better.
   if (state.settings.TakesWrites() && least.spell == TimedTerm().spell() && RunsOn(TimedTerm())) {

@@ -89,6 +89,9 @@ class LogClock {
   std::optional<Gaps> settled_;  // As an operator left them.
   SpellId next_spell_;
   TermId aligned_term_{};
+  // Held while a term is being committed. No read may then run ahead of it by a lead that is news.
+  Mutex aligning_;
+  std::map<SpellId, std::pair<Lead, std::optional<int64_t>>> heard_meanwhile_;
   WallMs reached_ms_ = 0;
   // The log's end, and since when this owner has known of it.
   mutable std::pair<Position, Instant> seen_end_;

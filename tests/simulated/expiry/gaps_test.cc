@@ -237,5 +237,34 @@ TEST(SteadyClock, OrdersDependentWritesAcrossNodesWhoseTimesAreApart) {
   }
 }
 
+// The peer's answer may come while the term that records the gap is being committed.
+TEST(Gap, HoldsUpNoWriteIfClientsReadWhileItIsMeasured) {
+  for (const Duration sync_time : {30ms, 70ms, 150ms}) {
+    Clocks clocks;
+    Site& site = clocks.primary();
+    clocks.SetFor(site, "lock", 30s);
+    const Duration due = clocks.world().elapsed() + 30s;
+    Clocks::Stop(site, /*new_boot=*/true);
+    clocks.RunFor(20s);
+    for (Node& node : site.nodes()) {
+      node.machine.drive().sync_time = sync_time;
+    }
+    site.BootStopped();
+    clocks.AwaitOpeningAsPrimary(site);
+    const Future<Position> write =
+        clocks.Begin(site, *site.Owner(Scenario::kLog), Clients::Request::kBlindWrite);
+    for (int reads = 0; reads < 100; ++reads) {
+      std::ignore = clocks.Begin(site, *site.Owner(Scenario::kLog), Clients::Request::kReadAll);
+      clocks.RunFor(5ms);
+    }
+    clocks.RunFor(3s);
+    ASSERT_TRUE(write.ready()) << sync_time / 1ms;
+    clocks.RunFor(due - 500ms - clocks.world().elapsed());
+    EXPECT_TRUE(clocks.Has(site, "lock"));
+    clocks.RunFor(1s);
+    EXPECT_FALSE(clocks.Has(site, "lock"));
+  }
+}
+
 }  // namespace
 }  // namespace harbor::simulate
