@@ -664,3 +664,45 @@ It ran the tests that `InOwnStripes` had taken off the default path with streams
 - `test_overhead.py`, which checks its old bound with history off, and again without history's bytes. The committer's tick, which changed by design and is pinned exactly.
 - The simulator's checkers, and the later changes to `StreamCommit.*`, `Branches.*` and `own_grant.pml`.
 - The recorder of clients' requests. It calls a read late only if no position in the read's span explains it otherwise. It had judged by the first position that fitted.
+
+## A model's review of the changes from 0772e317
+
+A model that wrote none of them read the changes to tests, fixtures, checkers, models, loads, guarantees and known issues, from 0772e317 to 071d218f. No person has reviewed this, and nobody has reviewed what it restored.
+It ran what it restored, and the standby's catch-up on both builds. It judged the rest by reading.
+
+### Weaker, because the product is
+
+| Change | Verdict |
+| --- | --- |
+| A key may now be served late by one message's delay, after a watched outage, a promotion or a change of ruler | A narrower promise. The watched outage was added after a failure, together with a fix for slow first answers (c903777c). |
+| The known issue of a restarted ruler became one of a ruler that returns | The old case is fixed and tested. Deadlines can still come [16 ms early, plus drift](bugs/returning-ruler-undoes-a-small-step.md), which has an expected failure. The 150 ms after a promotion left the list: either of two fixed causes would explain it, but it was never traced. |
+| A standby that catches up on overwrites has 240 s, not 15 s | A longer limit, since the fix paces the catch-up. But the old test was allowed to fail, and this one must pass with no space added. It passed in 71 s with its set-up, and 0772e317 fails it at 240 s. The larger reserves that the removed known issue covered were not run again. |
+
+### Weaker without need, and restored
+
+| Change | Now |
+| --- | --- |
+| The snapshot of formats replaced the golden bytes, but has only the names of the fields that settings and roles derive | `EtcdRecords.DerivedFieldsOfSettingsKeepTheirBytes` has the old bytes, and the new level. |
+| `LateStreamBlocks.StopTheLogs...` no longer chose a late disk that holds none of the stream's directory | It runs with both choices, and passes. |
+| `BackupStories` went from 20 seeds to 15 (f4443256) | 20, which pass. |
+
+### Weaker, with a reason
+
+| Change | Verdict |
+| --- | --- |
+| The fleet's load always shares one connection among a node's logs (e432434e) | An easier load where a node has several logs, though it is what cluster clients do. Such figures from before and after do not compare. The row `logs` reports both ways. |
+| `harbor bench` makes its requests 64 KiB at a time | Sound: the rate and the intended times are the same. But the old client starved itself, and bounding what it makes [took the share of the peak from 38% to 129%](twice-the-peak.md) with shipping unchanged. So the known issue's old and new figures do not compare. |
+| The fleet expects a flow only of logs that a host had from the start, and none after a late start | Sound: it only ends a useless run early. The records are checked as before. |
+| Stories with mixed levels start stopped nodes around `recover` | Chosen after a failure, and wider than its reason, which is empty nodes that rightly exit. It would hide another node's exit there. `Levels.AClusterThatAnEmptyNodeFounds...` tests the known case. |
+| The final audit skips a branch that has ended | Sound: its logs are gone, and the drills still demand that no copy or pin remains. |
+| `Hiccup.LeavesASealedExtent...` waits 20 ms before its crash | Timing that changed after its set-up failed. Accepted, since the set-up is still asserted, and `LosesNothingIfTheOwnerDies...` is unchanged. |
+| A refused verb may write under `harbor/audit/` in an earlier release's etcd | Sound: that is the design, and all other keys must stay. |
+
+### As strict
+
+- The other golden bytes. The snapshot has the same blocks, checksums, frames and 15 kinds of rows, and all 21 methods. The bytes of earlier releases are untouched.
+- `SlowClockCalls.*`, the handoff below full width and `Replays.*`, which are stricter. `OneRuler.*` had relied on the ruler's bug, and now sets a clock back itself.
+- `test_limits.py` waits for a deadline before it demands that the key is gone, and the disaster-day test waits for every node. Both were wrong.
+- Holds in place of following pins, the table of roles, `DamagedBackups.*`, moved helpers, and the fixtures of `LandingStreams`, `ShipRounds`, `LargeStart` and `Pacing`.
+- `own_grant.pml`, whose invariants and weakened rules all remain. The simulator's new plans for levels and many logs change some seeds' stories, and add checks.
+- The known issues of the sweep and of a handoff below full width, which went or shrank with a fix and a test.
