@@ -58,8 +58,10 @@ def test_removing_keys_frees_disks_that_are_full_of_live_data(start_pair, write,
     for key in removed[:len(removed) // 2]:
         values[f"new {key}"] = wait_until(lambda: store(client, f"new {key}", *write), "room",
                                           interval=0.2)
-    # A trim may have made that room before any key has expired.
-    wait_until(lambda: client.call("EXISTS", removed[-1]) == 0, "the last key is gone", timeout=5)
+    # A trim may have made that room before any key has expired. A standby goes by each log's
+    # last entry, so every log must have passed its own deadlines.
+    wait_until(lambda: not any(client.call("EXISTS", key) for key in removed), "the keys are gone",
+               timeout=5)
 
     pair.wait_mirrored()
     standby = pair.client("dr")

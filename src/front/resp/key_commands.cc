@@ -10,7 +10,11 @@ using Key = Transaction::Key;
 using enum Transaction::Type;
 
 void Del(const Call& call) {
-  const auto deletes = [&](BytesView key) { return call.Delete(key); };
+  // A repeat would only add a note to the entry, which names that key already.
+  std::optional<BytesView> last;
+  const auto deletes = [&](BytesView key) {
+    return std::exchange(last, key) != key && call.Delete(key);
+  };
   call.reply.Integer(std::ranges::count_if(call.args.subspan(1), deletes));
 }
 
