@@ -706,3 +706,21 @@ It ran what it restored, and the standby's catch-up on both builds. It judged th
 - Holds in place of following pins, the table of roles, `DamagedBackups.*`, moved helpers, and the fixtures of `LandingStreams`, `ShipRounds`, `LargeStart` and `Pacing`.
 - `own_grant.pml`, whose invariants and weakened rules all remain. The simulator's new plans for levels and many logs change some seeds' stories, and add checks.
 - The known issues of the sweep and of a handoff below full width, which went or shrank with a fix and a test.
+
+## A model's review of 54990756 and 0ef4b180
+
+A model that wrote neither commit read these two, and no others. The last commit reviewed is 0ef4b180. It built and ran nothing, and did not see the failed runs' logs. No person has reviewed this.
+
+| Change | Verdict |
+| --- | --- |
+| 54990756 restores the bytes of the settings' derived fields | As strict as the dropped check. The bytes are those of 0772e317, with one more field for the level. |
+| 54990756 runs `LateStreamBlocks.StopTheLogs...` with both late disks | Stricter than either earlier form. The old choice is back, and each gets a new site and all assertions. |
+| 54990756 gives `BackupStories` 20 seeds | As strict as before the cut. |
+| 0ef4b180 makes `test_limits.py` wait for every removed key, not only the last | As strict as the promise: the test was wrong. A standby must hide a key only once it holds an entry from the deadline or later, and reading the last key ensured that for one log alone. Now every removed key's log has such an entry before the wait for the mirror. The 5 s, the load and the single exact comparison on the standby are unchanged. Since the reads can make those entries, the test does not show that an unread key expires on a standby. No time is promised for that. |
+| 0ef4b180 makes `DEL` skip an adjacent repeat of a key | **It hides a real regression in memory, which stays open.** Replies and data stay right, since such a repeat counted 0 and the entry already names the key. But `test_a_crowd_with_the_most_arguments...`, though unchanged, sends one key a million times, which is just the case that is skipped. It no longer reaches the notes that took a node of 256 MiB to 263. |
+
+The cause of that regression remains: each missing key adds a note, where it once added nothing. A million different missing keys still make an entry of 30 MB. So do two keys in turn, which the known issue does not cover.
+With keys a few bytes longer, the entry passes 32 MiB and the `DEL` is refused, as the changelog warns.
+
+This breaks nothing in [the guarantees](../docs/guarantees.md), which have no bound on memory. It widens the exception to [`storage.memory`](../docs/tuning.md#memory), and a line in the known issues is no fix.
+At 0ef4b180 the case has no expected failure and no bug file, since [that of large values](bugs/large-values-pass-a-small-memory.md) does not mention it. It needs both: the same test with different keys of one slot, and with two keys in turn, at the same 256 MiB.
