@@ -13,6 +13,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [Disks with no room for the smallest merge stayed full (partly open)](disks-too-full-for-any-merge.md)
 - [A full standby took no deletes, and trims what a consistent promotion needs (partly open)](full-standby-cannot-free-itself.md)
 - [Large values take a node past a small `storage.memory` (open)](large-values-pass-a-small-memory.md)
+- [A DEL of a million missing keys takes a node past its memory (open)](notes-of-a-huge-del.md)
 - [On one saturated disk, overload lags by seconds and can shun nodes (open)](overload-on-one-saturated-disk.md)
 - [A 3x standby's last node withholds the last confirmed key (open)](last-confirmed-key-is-withheld.md)
 - [A library can send a watched transaction where nothing is watched (no fix exists)](library-sends-a-watched-transaction-elsewhere.md)

@@ -13,7 +13,8 @@
 namespace harbor::simulate {
 namespace {
 
-constexpr unsigned kRealSecondsPerSeed = 120;
+// Ends a loop in which no simulated time passes. The sanitizers run ten times more slowly.
+constexpr unsigned kRealSecondsPerSeed = __has_feature(address_sanitizer) ? 600 : 120;
 
 struct Options {
   uint64_t first = 1;

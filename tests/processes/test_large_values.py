@@ -109,10 +109,13 @@ def test_the_largest_value_stays_within_the_least_memory(start_pair):
     assert peak_mib(owner) < 64
 
 
-def test_a_crowd_with_the_most_arguments_stays_within_memory_and_lets_others_by(start_pair):
+@pytest.mark.parametrize("keys", [1, pytest.param(1_000_000, marks=pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="journal/bugs/notes-of-a-huge-del.md"))])
+def test_a_crowd_with_the_most_arguments_stays_within_memory_and_lets_others_by(start_pair, keys):
     pair = start_pair(logs=1, link_mbit=0, link_rtt_ms=2, settings={"storage.memory": "256MiB"})
     owner = pair.process(pair.status("primary")["logs"][0]["owner"])
-    request = b"*1000001\r\n$3\r\nDEL\r\n" + b"$27\r\n%s\r\n" % (b"k" * 27) * 1_000_000
+    request = b"*1000001\r\n$3\r\nDEL\r\n"
+    request += b"".join(b"$27\r\n{k}%024d\r\n" % (i % keys) for i in range(1_000_000))
     request += b"PING\r\n"
     value = os.urandom(200_000)
 
