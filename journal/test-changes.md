@@ -724,3 +724,15 @@ With keys a few bytes longer, the entry passes 32 MiB and the `DEL` is refused, 
 
 This breaks nothing in [the guarantees](../docs/guarantees.md), which have no bound on memory. It widens the exception to [`storage.memory`](../docs/tuning.md#memory), and a line in the known issues is no fix.
 At 0ef4b180 the case has no expected failure and no bug file, since [that of large values](bugs/large-values-pass-a-small-memory.md) does not mention it. It needs both: the same test with different keys of one slot, and with two keys in turn, at the same 256 MiB.
+
+## A model's review of 2fa58019
+
+A model that did not write this commit read it. The last commit reviewed is 2fa58019. It built and ran nothing. It read the author's two logs of seed 1052, but saw neither the watchdog's failure in the CI nor a run of the memory test's new cases. No person has reviewed this.
+
+| Change | Verdict |
+| --- | --- |
+| The simulator's watchdog goes from 120 to 600 real seconds under the address sanitizer | **Looser, and raised after a failure, but it hides no hang.** Seed 1052 passes in the plain build, and in the sanitized one without the watchdog. Both give trace `f822e1d032a73fdc` and 8,337,496 events. The sanitized run took about 140 s, nearly all of it CPU, so the old limit ended a sound run. Seeds, faults, checks and limits in simulated time are unchanged. Plain builds keep 120 s, and an endless loop still fails. The logs do not show whether this story once cost less CPU. |
+| `test_a_crowd_with_the_most_arguments...` with one key | As strict as at 0ef4b180. The key gains a hash tag, and the sizes, the crowd and the assertions are the same. It still sends only the repeats that `DEL` skips. |
+| The same test with a million keys, as an expected failure | **It records a real regression, which stays open, and its mark is too wide.** It removes no earlier check. But it accepts any `AssertionError`, so a wrong reply to `GET` or `DEL` would count as the known failure. The check that others get by comes after that of memory, so it is not reached while memory fails. With `strict=False`, a pass fails nothing either. So no assertion in this case can fail the CI. Only the check of memory should be expected to fail, and it should come last. |
+
+Two keys in turn still have no test, though the known issue now covers them. The mark and the index of bugs name `notes-of-a-huge-del.md`, which 2fa58019 does not contain.
