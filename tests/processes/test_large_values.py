@@ -109,8 +109,7 @@ def test_the_largest_value_stays_within_the_least_memory(start_pair):
     assert peak_mib(owner) < 64
 
 
-@pytest.mark.parametrize("keys", [1, pytest.param(1_000_000, marks=pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="journal/bugs/notes-of-a-huge-del.md"))])
+@pytest.mark.parametrize("keys", [1, 1_000_000])
 def test_a_crowd_with_the_most_arguments_stays_within_memory_and_lets_others_by(start_pair, keys):
     pair = start_pair(logs=1, link_mbit=0, link_rtt_ms=2, settings={"storage.memory": "256MiB"})
     owner = pair.process(pair.status("primary")["logs"][0]["owner"])
@@ -133,5 +132,7 @@ def test_a_crowd_with_the_most_arguments_stays_within_memory_and_lets_others_by(
             most_ahead = max(most_ahead, sum(one.done() for one in deletes) - done)
             time.sleep(0.02)
     assert {one.result() for one in deletes} == {(0, "PONG")}
-    assert peak_mib(owner) < 256
     assert most_ahead < 8
+    if keys > 1 and peak_mib(owner) >= 256:
+        pytest.xfail("journal/bugs/notes-of-a-huge-del.md")
+    assert peak_mib(owner) < 256
