@@ -1,6 +1,6 @@
 # Journal
 
-One entry for each decision: the problem, the options, and what failed. An entry describes its own day; [the manual](../docs/architecture.md) describes the product.
+One entry for each decision: the problem, the options, and what failed. An entry describes its own day; [the manual](../docs/internals/architecture.md) describes the product.
 [Bugs](bugs/README.md) has one file for each bug, by cause, and [experiments](experiments/README.md) the programs that some entries cite.
 
 | Topic | Entries |

@@ -1,6 +1,6 @@
 # Following the deployment guide
 
-The units and the `tc` commands had never run. `docs/deploy.md` was followed on two emulated Debian 12 machines (QEMU,
+The units and the `tc` commands had never run. `docs/operating/deploy.md` was followed on two emulated Debian 12 machines (QEMU,
 systemd 252, Linux 6.1), each with one cluster of four nodes and one etcd member: the primary from the package, and DR, as
 `rs(2,1)`, from the bundle. Emulation is slow, so no timing was kept.
 

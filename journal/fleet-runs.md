@@ -110,7 +110,7 @@ One run each, of 110 to 160 s with six faults and 10% payments, after 200,000 ac
 
 ## The runs of 0.2.0
 
-[Performance](../docs/performance.md#separate-machines) has the figures of the first three. Every run is here.
+[Performance](../docs/reference/performance.md#separate-machines) has the figures of the first three. Every run is here.
 
 | Build | Size | Outcome |
 | --- | --- | --- |

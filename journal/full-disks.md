@@ -24,7 +24,7 @@ busy machine. Stopping compaction earlier instead would have shrunk the largest 
 
 **Its size.** A fixed 512 MiB was too small: in a scale model one compaction wrote 2.4 GB, before coding, once a log had
 11 GB of tables. A share of the disk's size was rejected without being built: 1% of a laptop's nearly full terabyte would
-refuse a trial's first write. So the reserve follows what the node stores ([capacity](../docs/capacity.md#the-disks-reserve)).
+refuse a trial's first write. So the reserve follows what the node stores ([capacity](../docs/operating/capacity.md#the-disks-reserve)).
 We expected compactions to grow with the deep levels' tables. Up to 690 GB the largest stayed the one seen in the first 11 GB.
 
 **Left.** A single compaction that is larger than the reserve never finishes, and a full standby takes no

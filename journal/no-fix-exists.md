@@ -1,7 +1,7 @@
 # The claims that no fix exists, challenged
 
 A model took each claim once, and looked for anything that differs between the harmful case and a harmless one. Where nothing differs, any rule must treat both alike.
-The first three rows were changed and tested. The rest is reasoning, and [the known issues](../docs/known-issues.md) say what to do about each.
+The first three rows were changed and tested. The rest is reasoning, and [the known issues](../docs/reference/known-issues.md) say what to do about each.
 
 | Claim | What was looked for | Result |
 | --- | --- | --- |
@@ -10,7 +10,7 @@ The first three rows were changed and tested. The rest is reasoning, and [the kn
 | A clone of a standby looks like the original | etcd's seal | **Narrowed.** A clone made by copying files has a lost etcd, and starts only after `recover` or with its seals removed. It then has the original's id, and every secret and byte that the original could show. |
 | Disk snapshots of etcd and of nodes, put back together | Births, boot ids, clocks | **Holds.** A snapshot keeps births. A new boot id and a later date are what any power cut leaves. Only a machine that was not put back knows, and to wait for all of them is to give up going on without m nodes. |
 | A lost tail leaves no trace | A mark elsewhere for each commit | **Holds.** Whatever is synced before the reply is one more copy, and the case is that all such copies are gone. Whatever is written after the reply can miss the last write. Marks in etcd and on peers only shorten that window. |
-| A deposed primary serves until it hears | A lease from the standby | **Holds.** To the primary, a promotion behind a cut link is a cut link. A lease would stop it in both cases, and writes must never wait on DR. A [confirming user](../docs/confirming.md) chooses to wait, and gets errors. |
+| A deposed primary serves until it hears | A lease from the standby | **Holds.** To the primary, a promotion behind a cut link is a cut link. A lease would stop it in both cases, and writes must never wait on DR. A [confirming user](../docs/applications/confirming.md) chooses to wait, and gets errors. |
 | A library sends a watched transaction elsewhere | Remembering watches by user or address | **Holds.** The new owner gets `MULTI` on a connection that watched nothing, which is also what a correct client sends. Other clients share the user and the address, so their transactions would fail at random. |
 | A second scan, or an old slot map, misses a move | Failing every `SCAN 0` after a move | **Holds.** The scan that starts again sends the same `SCAN 0`, so no scan could ever run. `HARBOR.SCAN` carries its place in its cursor. |
 | A resent command counts twice | Dropping a repeat of the same bytes | **Holds.** Two meant `INCR`s are the same bytes as one that was resent. The id has to come from the application, as a key that a script checks. |

@@ -1,7 +1,7 @@
 # Release 0.2.0 beside 0.1.0, on one machine
 
 Commit 8621e53 and a12d0b9 in turns, 0.1.0 first, on an idle virtual machine with 32 AMD EPYC cores and one disk. Both took their load from the later `harbor bench`.
-Settings are the defaults, and every write was read back from DR. All runs are shown, in order. [Performance](../docs/performance.md) has the commands and aims.
+Settings are the defaults, and every write was read back from DR. All runs are shown, in order. [Performance](../docs/reference/performance.md) has the commands and aims.
 
 The host was busy in the first round: the cores waited 282 s for it with 0.1.0 and 99 s with 0.2.0, against 7 to 24 s later. That round also ran more rows.
 

@@ -1,9 +1,9 @@
 # Results on separate machines: 0.1.0, and early in 0.2.0
 
-[Performance](../docs/performance.md) has the current figures.
+[Performance](../docs/reference/performance.md) has the current figures.
 
 The target is 400 primary servers and 200 DR nodes at 2 million writes a second. For rebuilds on 20 machines see
-[repair](results-repair.md#lag-during-a-rebuild), and for 8 TB a node, [capacity](../docs/capacity.md). Each figure here is from one run.
+[repair](results-repair.md#lag-during-a-rebuild), and for 8 TB a node, [capacity](../docs/operating/capacity.md). Each figure here is from one run.
 
 [`testkit/fleet`](../testkit/fleet/README.md) runs such a test on your own machines.
 

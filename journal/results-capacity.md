@@ -1,6 +1,6 @@
 # A full node's metadata in 0.1.0
 
-[Performance](../docs/performance.md) has the current figures.
+[Performance](../docs/reference/performance.md) has the current figures.
 
 What a node needs in memory, time and spare disk when it holds 8 TB. A cluster that large was not built. Its metadata
 was: one log's directory and one node's files, each at full size.

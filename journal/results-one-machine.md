@@ -1,6 +1,6 @@
 # Results on one machine: 0.1.0, and early in 0.2.0
 
-[Performance](../docs/performance.md) has the current figures.
+[Performance](../docs/reference/performance.md) has the current figures.
 
 ## Beside release 0.1.0
 
@@ -32,7 +32,7 @@ These figures, and the rest of this page, are of release 0.1.0.
 
 Commit 0d883a8, on a virtual machine that ran nothing else: 32 AMD EPYC cores (family 25), and one virtual disk with ext4.
 Both sites share 12 cores and that disk, and the link's round trip is 40 ms. Harbor has its default settings, with TLS and
-syncs on. Every write was read back from the replica. [Bench](../docs/bench.md) has the method and the peers' settings.
+syncs on. Every write was read back from the replica. [Bench](../docs/reference/bench.md) has the method and the peers' settings.
 
 ```sh
 bench/compare.py --rows top-rate cpu --pipelines 8000 --seconds 32            # the peers ran for 16 s; synced Kvrocks for 12

@@ -1,6 +1,6 @@
 # Results of repair in 0.1.0
 
-[Performance](../docs/performance.md) has the current figures.
+[Performance](../docs/reference/performance.md) has the current figures.
 
 ## Lag during a rebuild
 

@@ -1,6 +1,6 @@
 # Results for each feature of 0.1.0
 
-[Performance](../docs/performance.md) has the current figures.
+[Performance](../docs/reference/performance.md) has the current figures.
 
 ```sh
 bench/wide.py                      # every case, in about twenty minutes; needs 12 GB of disk
@@ -145,7 +145,7 @@ The disks did not grow in the 10 s measured.
 
 ## Memory
 
-[Capacity](../docs/tuning.md#memory) says how a node keeps to `storage.memory`.
+[Capacity](../docs/operating/tuning.md#memory) says how a node keeps to `storage.memory`.
 
 | Case | `storage.memory`, MiB | Peak of a primary node | Of a DR node | Writes, MiB/s | Reads on DR |
 | --- | ---: | ---: | ---: | ---: | ---: |
@@ -175,7 +175,7 @@ compress sixteenfold, so that they fit a small disk; the others do not compress.
 - **One log takes about four 16 MiB values a second.** Its owner sends each value seven times, on one thread: to three holders for the log, three
   for the table, and the peer. A value whose key lies among small ones is compacted too, and is slower.
   [The journal](large-values.md) has the method.
-- **A read of a lost block costs the holders [17 to 30 reads of their disks](../docs/repair.md).** With the tables of `misses` dropped from the page cache ten times a second,
+- **A read of a lost block costs the holders [17 to 30 reads of their disks](../docs/internals/repair.md).** With the tables of `misses` dropped from the page cache ten times a second,
   DR served 21,000 reads a second, and 8,000 with 4 nodes down. On disks with a budget of operations, expect about a seventh of the healthy rate
   while 4 of 18 nodes are down; that is arithmetic. If they will not return, `harbor nodes evict` starts the rebuild at once.
   [The journal](cold-reads.md) has the method.

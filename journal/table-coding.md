@@ -1,7 +1,7 @@
 # How table extents are coded
 
 **Problem.** Plain RS(10,4) reads 10 bytes for each one rebuilt; the target over a whole node is 7.6. RocksDB reads
-16 KB at random, and that must stay one message. Today's figures are in `docs/repair.md`.
+16 KB at random, and that must stay one message. Today's figures are in `docs/internals/repair.md`.
 
 ## The code
 

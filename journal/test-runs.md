@@ -1,11 +1,11 @@
 # Runs of the audit, the simulator and the model
 
-[Testing](../docs/testing.md) says how to repeat them.
+[Testing](../docs/internals/testing.md) says how to repeat them.
 
 ## The audit
 
 [`testkit/audit`](../testkit/audit/README.md) records what clients send and get back, and checks that against
-[each promise](../docs/guarantees.md). A model that wrote none of the server ran it, working from the requirements and these docs.
+[each promise](../docs/concepts/guarantees.md). A model that wrote none of the server ran it, working from the requirements and these docs.
 No person has reviewed it. **It found no violation** in any of the runs below, and no process crashed. On one machine it found
 a stall of large writes, and three of the fifteen rounds [failed at first](#results-of-the-rounds).
 
@@ -298,7 +298,7 @@ The other two still fail, and their stories were left as they are:
 
 - In 2003789, clients write 286 kB a second behind a limit of 64 KiB, and the story waits for the standby to catch up.
 - In 2007913, three of four disks go back to a backup, on a site with no peer. Only heartbeats are lost, which etcd does not mark, so their positions are used again.
-  That is past the tolerance, and is the [loss with no trace](../docs/guarantees.md#not-promised). The story demands more.
+  That is past the tolerance, and is the [loss with no trace](../docs/concepts/guarantees.md#not-promised). The story demands more.
 
 On f9585e6 seeds catch all 26 planted bugs, the last by seed 1095.
 
@@ -338,7 +338,7 @@ Every test passed at least once, but no whole run was green. Both `test_a_crowd_
 A model ran seeds 10,001 to 15,000, which nobody had tried on that build. Two failed.
 
 - **14663: a stale answer.** Most of DR's disks go back to a backup, just after a heartbeat that no mark covered yet. The primary's log is handed on twice before DR's opens, and an heir does not know its predecessor's watermark.
-  So no witness is left, and DR's log opens two entries short. This is the lost tail that [the guarantees](../docs/guarantees.md) exclude, but the story does not excuse it.
+  So no witness is left, and DR's log opens two entries short. This is the lost tail that [the guarantees](../docs/concepts/guarantees.md) exclude, but the story does not excuse it.
   A later trace confirmed that. Both entries came before any client started, so no key was lost. They were only in a stream, whose one true holder was off during its takeover.
 - **13889: "not sealed with k+m whole copies".** The extent was sealed at 2 s, a node's disk was wiped at 4.5 s, and the monitor complained at 8.5 s. It was [a real bug](bugs/scrub-passes-unsynced-bytes.md), and was fixed later.
 

@@ -1,5 +1,5 @@
 # Prometheus alert rules for Harbor. Scrape /metrics on every node of every cluster, every 15 s or
-# more often. docs/monitoring.md says what to do about each alert.
+# more often. docs/reference/monitoring.md says what to do about each alert.
 groups:
   # One group, since only then do the alerts see this round's recorded figures.
   - name: harbor

@@ -1,4 +1,4 @@
-/* Backups: the rules of src/cli/backup, and of holds. docs/testing.md says how to run it.
+/* Backups: the rules of src/cli/backup, and of holds. docs/internals/testing.md says how to run it.
  *
  * By default: a log grows, trims, and may fork once. Two agents, with any clocks, each go on from
  * any stored chain or take a base, and may be killed between any two steps. A prune may drop the

@@ -1,4 +1,4 @@
-/* The census: the rules of census_tree.cc, and of PooledMemories in etcd_memory.cc. docs/testing.md says how to run it.
+/* The census: the rules of census_tree.cc, and of PooledMemories in etcd_memory.cc. docs/internals/testing.md says how to run it.
  *
  * Two heirs, each of its own log, ask at any time. Their questions go up through a parent to the
  * root, and down through a relay to a witness. The witness comes by a later directory of the second log

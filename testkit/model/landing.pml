@@ -1,4 +1,4 @@
-/* Grants, and their revocation: the rules of landed_entries.cc, lander.cc and batches_in_flight.cc. docs/testing.md says how to run it.
+/* Grants, and their revocation: the rules of landed_entries.cc, lander.cc and batches_in_flight.cc. docs/internals/testing.md says how to run it.
  *
  * One log of POSITIONS entries has a grant for STREAMS landing streams. The source sends any entry
  * to any lander, or to the owner, at any time, and its watermark is the gap-free prefix that was confirmed. The log and

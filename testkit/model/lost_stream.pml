@@ -1,5 +1,5 @@
 /* A standby's landing stream loses data: the rules of voiding.cc, landed_entries.cc and sink.cc.
- * docs/testing.md says how to run it.
+ * docs/internals/testing.md says how to run it.
  *
  * One log of two entries has a grant for two streams. Up to FAULTS of these happen, in any order: a stream is found
  * to have lost what it held, an operator accepts that, a lander restarts, the second stream falls silent for good,

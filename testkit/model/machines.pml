@@ -1,4 +1,4 @@
-/* Counting machines: the rules of domains.h, as census.cc and recover.cc use them. docs/testing.md says how to run it.
+/* Counting machines: the rules of domains.h, as census.cc and recover.cc use them. docs/internals/testing.md says how to run it.
  *
  * Five nodes join, each naming one of two machines or none. A stripe of K+M blocks is placed on any
  * of them, and its blocks are moved by proposals that may be carried out much later. Nodes restart

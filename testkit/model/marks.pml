@@ -1,5 +1,5 @@
 /* Marks that many logs commit in one transaction of etcd: the rules of joint_commits.cc and Claim::MovePointer.
- * docs/testing.md says how to run it.
+ * docs/internals/testing.md says how to run it.
  *
  * One log has two owners in turn, and the first goes on as a zombie. An owner moves the log's pointer, for a mark or
  * a new directory, by sending a part to a gatherer. The gatherer commits it at any later time, any number of times,

@@ -1,5 +1,5 @@
 /* A primary's commits through landing streams: the rules of own_grant.cc, lander.cc, found_pieces.cc and landed_tail.cc.
- * docs/testing.md says how to run it.
+ * docs/internals/testing.md says how to run it.
  *
  * One log of POSITIONS entries changes hands at any step, as does stream 0. Former owners and landers go on as
  * zombies, or stop for good, so an owner may die with its stream, and a power cut is all of them stopping.

@@ -1,5 +1,5 @@
 /* Pins and history: the rules of past_edits.cc, history_plan.cc and history_keeper.cc.
- * docs/testing.md says how to run it.
+ * docs/internals/testing.md says how to run it.
  *
  * A log has a few checkpoints, each with extents of its own, which a trim moves to history. Each of
  * two owners in turn decides one edit at a time, by the directory as it last saw it, and the edit

@@ -1,5 +1,5 @@
 /* A log that `recover` brought back, whose landing stream turns out to have had more: the rules of
- * recovered_streams.cc and takeover.cc. docs/testing.md says how to run it.
+ * recovered_streams.cc and takeover.cc. docs/internals/testing.md says how to run it.
  *
  * One entry of the log is only in the stream, and only on a node that is off during `recover`. That node starts and
  * stops at any step. The log and the stream change hands at any step, `recover` may run again, and an operator may

@@ -1,4 +1,4 @@
-/* Changes of role: the rules of role_transition.cc, role_change.cc and the three verbs. docs/testing.md says how to run it.
+/* Changes of role: the rules of role_transition.cc, role_change.cc and the three verbs. docs/internals/testing.md says how to run it.
  *
  * Two clusters have one log each. COMMANDS operators each run `promote`, `switchover` or `rejoin` on
  * either cluster, all at once, and each may be suspended for ever between any two steps. Meanwhile

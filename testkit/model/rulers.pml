@@ -1,5 +1,5 @@
 /* One moment across logs: the rules of log_clock.cc, and of LatestCutByOneRuler in common_stretch.cc.
- * docs/testing.md says how to run it.
+ * docs/internals/testing.md says how to run it.
  *
  * Two rulers are some ticks apart, which nobody knows. Two logs each write two entries. An entry
  * takes the latest time that its owner's ruler can show, and is shown once that has passed. Before

@@ -1,5 +1,5 @@
 /* Where a log ends after its writer dies: the rule of src/storage/stream/extent_judge.cc, with the
- * counts of commit_rule.h, and the commit and read rules of src/storage/stream/extent_writer.cc. docs/testing.md says how to run it.
+ * counts of commit_rule.h, and the commit and read rules of src/storage/stream/extent_writer.cc. docs/internals/testing.md says how to run it.
  *
  * An extent has K+M+W+S holders. A stripe commits on any K+M+W, and the others catch up in order, or
  * never. A takeover seals the extent with all of them, and repair keeps only K+M once it has seen

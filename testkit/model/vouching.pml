@@ -1,4 +1,4 @@
-/* When etcd's word proves ownership: the rules of ownership_proof.cc and etcd_runs.cc. docs/testing.md says how to run it.
+/* When etcd's word proves ownership: the rules of ownership_proof.cc and etcd_runs.cc. docs/internals/testing.md says how to run it.
  *
  * Node 0 owns a log on NODES nodes, and answers READS reads. At any step an heir claims the log in etcd, fences
  * all but QUORUM - 1 holders, moves the pointer, and acknowledges a write on WIDTH nodes. etcd's three members restart at any step,

@@ -1,1 +1,1 @@
-"""A snapshot of all that Harbor stores or sends. See docs/formats.md."""
+"""A snapshot of all that Harbor stores or sends. See docs/internals/formats.md."""

@@ -25,7 +25,8 @@ def update(root: Path, present: Snapshot, may_write: bool) -> list[str]:
     if earlier:
         last = max(earlier, key=number_of)
         if broken := list(breaks(from_text(last.read_text()), present)):
-            return [f"{last.stem} could not serve beside this build (docs/formats.md):", *broken]
+            return [f"{last.stem} could not serve beside this build (docs/internals/formats.md):",
+                    *broken]
 
     stored = file.read_text() if file.exists() else ""
     changes = [line for line in difflib.unified_diff(stored.splitlines(),

@@ -5,7 +5,8 @@ from collections.abc import Iterator
 # Each line's subject, such as "record Member 3", and what it is, such as "string link_address".
 Snapshot = dict[str, str]
 
-HEADING = "# All that this release stores or sends. `make snapshot` writes it: see docs/formats.md."
+HEADING = ("# All that this release stores or sends. `make snapshot` writes it: "
+           "see docs/internals/formats.md.")
 
 
 def to_text(snapshot: Snapshot) -> str:

@@ -59,7 +59,7 @@ def test_the_manuals_commands_bring_back_every_type_of_key(start_pair, new_site,
     pair.wait_mirrored()
     pair.run("dr", "checkpoint")
 
-    commands = list(commands_of("backups.md"))
+    commands = list(commands_of("operating/backups.md"))
     assert {"run", "list", "verify", "prune", "restore"} <= {words[1] for words in commands}
     harbor(*commands[0], cwd=tmp_path)
     write_every_type(client, "b")

@@ -26,7 +26,7 @@ def test_every_verb_has_help_with_an_example():
 
 def test_the_manuals_peer_add_with_addresses_parses(tmp_path):
     [line] = re.findall(r"`harbor (peer add [^`]*--address[^`]*)`",
-                        (ROOT / "docs/deploy.md").read_text())
+                        (ROOT / "docs/operating/deploy.md").read_text())
     # It gets as far as its missing file.
     assert "primary.toml" in harbor(*line.split(), expect=2, cwd=tmp_path).stderr.splitlines()[0]
 
@@ -151,7 +151,7 @@ def test_only_a_certificate_of_another_cluster_can_be_trusted(init_site):
 
 def test_the_docs_give_every_setting_with_its_default(init_site):
     text = init_site("east", "--role", "primary").config.read_text()
-    docs = (ROOT / "docs/config.md").read_text()
+    docs = (ROOT / "docs/reference/config.md").read_text()
     tables = re.findall(r"^\[(\w+)\]\n(.*?)\n\n", text[text.index("[storage]"):], re.M | re.S)
     rows = [f"| `{table}.{key}` | `{default}` |" for table, body in tables
             for key, default in re.findall(r'^# (\w+) = "?([^"\n]*)', body, re.M)]

@@ -4,7 +4,7 @@ import re
 
 from harness import ROOT
 
-MANUAL = [*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("testkit/**/*.md")]
+MANUAL = [*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md"), *ROOT.glob("testkit/**/*.md")]
 PAGES = [*MANUAL, *ROOT.glob("journal/*.md")]
 
 
@@ -54,7 +54,7 @@ def test_every_test_that_a_guarantee_names_exists():
     known = set(re.findall(r"^def (test_\w+)", code, re.MULTILINE)) | {file.name for file in files}
     for suite, name in re.findall(r"^TEST(?:_[FP])?\(\s*(\w+),\s*(\w+)\)", code, re.MULTILINE):
         known |= {f"{suite}.{name}", f"{suite}.*"}
-    page = prose(ROOT / "docs/guarantees.md")
+    page = prose(ROOT / "docs/concepts/guarantees.md")
     named = set(re.findall(r"`(test_[\w.]+|[A-Z][a-z]\w+\.[\w*]+)`", page))
     assert len(named) > 50
     assert named - known == set()

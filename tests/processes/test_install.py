@@ -1,4 +1,4 @@
-"""The release bundle, the Debian package, the steps of docs/deploy.md, and the demo."""
+"""The release bundle, the Debian package, the steps of docs/operating/deploy.md, and the demo."""
 
 import os
 import ssl

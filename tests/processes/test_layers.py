@@ -1,4 +1,4 @@
-"""Includes point only downward, as the table of layers in docs/architecture.md has them."""
+"""Includes point only downward, as the table in docs/internals/architecture.md has them."""
 
 import re
 from collections import defaultdict
@@ -19,7 +19,8 @@ def includes():
 
 def test_the_docs_list_every_layer_in_order():
     assert sorted(folder.name for folder in (ROOT / "src").iterdir()) == sorted(LAYERS)
-    section = (ROOT / "docs/architecture.md").read_text().split("## Layers")[1].split("\n## ")[0]
+    page = (ROOT / "docs/internals/architecture.md").read_text()
+    section = page.split("## Layers")[1].split("\n## ")[0]
     assert re.findall(r"^\| `(\w+)` \|", section, re.MULTILINE) == LAYERS
 
 

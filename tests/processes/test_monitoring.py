@@ -60,7 +60,7 @@ def test_stages_are_timed(watched):
                         "".join(scrape_all(watched)), re.MULTILINE)
     timed = {stage for stage, count in counts if float(count) > 0}
     assert timed >= {"commit", "disk_sync", "loop_delay", "ship_wait"}
-    manual = (ROOT / "docs" / "monitoring.md").read_text()
+    manual = (ROOT / "docs/reference/monitoring.md").read_text()
     assert [stage for stage in timed if f"`{stage}`" not in manual] == []
 
 
@@ -71,7 +71,7 @@ def test_rules_use_only_metrics_that_exist(watched):
 
 
 def test_the_manual_lists_every_metric_and_alert(watched):
-    manual = (ROOT / "docs" / "monitoring.md").read_text()
+    manual = (ROOT / "docs/reference/monitoring.md").read_text()
     listed = set(re.findall(r"`((?:harbor|process)_\w+)`", manual))
     assert listed == metric_names(watched)
     alerts = set(re.findall(r"alert: (\w+)", RULES.read_text()))

@@ -1,4 +1,4 @@
-"""Runs the commands of docs/moving.md: two sources move in, and all their keys move out again."""
+"""Runs the commands of docs/operating/moving.md: two sources move in, and out again."""
 
 import re
 import shlex
@@ -19,7 +19,8 @@ def test_the_page_works_as_written(start_pair, servers, tmp_path):
     for node in payments:
         call(node, "ACL", "SETUSER", "mover", "on", ">secret", "~*", "&*", "+@all")
 
-    commands = "".join(re.findall(r"```sh\n(.*?)```", (ROOT / "docs/moving.md").read_text(), re.S))
+    page = (ROOT / "docs/operating/moving.md").read_text()
+    commands = "".join(re.findall(r"```sh\n(.*?)```", page, re.S))
     commands = commands.replace("archive:6379", archive).replace("payments:6379", payments[3])
     for program, *words in map(shlex.split, commands.splitlines()):
         subprocess.run([HARBOR if program == "harbor" else program, *words], cwd=tmp_path,

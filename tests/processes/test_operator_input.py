@@ -71,5 +71,5 @@ def test_effects_are_named_as_the_docs_say(init_site):
     names = {(effect["op"], words[0].decode())
              for line, entry in zip(printed, client.call("HARBOR.LOG", 0, 1, 10_000))
              for effect, words in zip(line["effects"], entry[2])}
-    section = (DOCS / "cli.md").read_text().partition("## Reading a log")[2]
+    section = (DOCS / "reference/cli.md").read_text().partition("## Reading a log")[2]
     assert names == set(re.findall(r"^\| `(\w+)` \|.*\| `(\w+)` \|$", section, re.MULTILINE))

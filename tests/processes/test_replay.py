@@ -43,7 +43,7 @@ def test_the_checklist_for_disaster_day_works_as_written(start_pair, tmp_path):
             pair.start(*pair.names("primary", "etcd"), *pair.names("primary"))
 
     said = {command[0]: pair.harbor(*command, cwd=tmp_path).stdout
-            for command in commands_of("disaster-day.md", happen)}
+            for command in commands_of("operating/disaster-day.md", happen)}
     assert '(conflict): "both"\nApplied 1 write, and left out 1.' in said["replay"]
     wait_until(lambda: all_nodes_show(confirms=True), "confirmed replies")
     pair.wait_mirrored("dr", "primary")

@@ -30,7 +30,7 @@ def test_the_page_on_restoring_works_as_written(pair, tmp_path):
     times = {"2027-01-05T13:46:00Z": mark()}
     client.pipeline([("SET", key, 0) for key in keys])
     seen = []
-    for command in commands_of("restore.md"):
+    for command in commands_of("operating/restore.md"):
         output = pair.harbor(*[times.get(word, word) for word in command], cwd=tmp_path).stdout
         if "To undo" in output:
             times["2027-01-05T14:02:31.118Z"] = output.split("with --at ")[1].split()[0]

@@ -1,4 +1,4 @@
-"""Runs the commands of docs/runbook.md, with the events that its comments name."""
+"""Runs the commands of docs/operating/runbook.md, with the events that its comments name."""
 
 import json
 
@@ -33,7 +33,7 @@ def test_the_runbook_works_as_written(pair, tmp_path):
     expected.update(write("primary", "first"))
     pair.wait_mirrored()
     verbs = []
-    for command in commands_of("runbook.md", happen):
+    for command in commands_of("operating/runbook.md", happen):
         verbs.append(command[0])
         pair.harbor(*command, cwd=tmp_path)
 

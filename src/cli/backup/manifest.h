@@ -1,6 +1,6 @@
 #pragma once
 
-// What a backup's objects hold, and their names. See docs/formats.md. No I/O.
+// What a backup's objects hold, and their names. See docs/internals/formats.md. No I/O.
 //
 // For each log a backup has *chains*. A chain is a *base*, which is a seed of the log's rows, and
 // then its entries with no gap. An agent stores what it fetches in *rounds*: first packs, which

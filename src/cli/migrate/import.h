@@ -1,6 +1,6 @@
 #pragma once
 
-// Copies a live source into a cluster. See docs/moving.md.
+// Copies a live source into a cluster. See docs/operating/moving.md.
 //
 // Invariant: an import succeeds only if each of the source's keys, and each that the import ever
 // wrote, was read on both sides and found the same. If it follows, that was after the key's last

@@ -8,7 +8,8 @@
 // 3. Entries and rows go only to a log whose level is at least their source's.
 // 4. The level rises only if every member that is not evicted last joined with such a ceiling.
 //
-// testkit/model/levels.pml checks these. docs/formats.md has the rules for changing a format.
+// testkit/model/levels.pml checks these. docs/internals/formats.md has the rules for changing a
+// format.
 
 #include "core/base/types.h"
 

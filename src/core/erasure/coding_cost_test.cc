@@ -1,4 +1,4 @@
-// Prints the figures in docs/repair.md:
+// Prints the figures in docs/internals/repair.md:
 //   build/erasure_test --gtest_also_run_disabled_tests --gtest_filter='*CodingCost*'
 
 #include <gtest/gtest.h>

@@ -24,7 +24,7 @@ inline std::map<std::string_view, StageTimes>& Stages() {
   return stages;
 }
 
-// `stage` is a string literal. docs/monitoring.md lists them.
+// `stage` is a string literal. docs/reference/monitoring.md lists them.
 inline void NoteStage(std::string_view stage, Duration took) {
   StageTimes& times = Stages()[stage];
   ++times.counts[std::ranges::lower_bound(StageTimes::kBounds, took) - StageTimes::kBounds.begin()];

@@ -4,7 +4,8 @@
 
 namespace harbor {
 
-// The report on one line, with null for what is not known. docs/monitoring.md lists the fields.
+// The report on one line, with null for what is not known. docs/reference/monitoring.md lists the
+// fields.
 std::string ReportJson(const Report& report);
 
 }  // namespace harbor

@@ -2,7 +2,8 @@
 
 // A directory extent is a run of records: a snapshot, and then lists of edits. The first list is
 // written once the pointer has moved here, which lets the pointer be rebuilt from the blocks. A
-// record takes as many stripes as it needs, and counts only if it is whole. See docs/formats.md.
+// record takes as many stripes as it needs, and counts only if it is whole. See
+// docs/internals/formats.md.
 
 #include "log/format/formats.h"
 

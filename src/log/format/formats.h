@@ -1,6 +1,6 @@
 #pragma once
 
-// The payloads of log stripes, and the pointer in etcd. See docs/formats.md.
+// The payloads of log stripes, and the pointer in etcd. See docs/internals/formats.md.
 
 #include "log/format/chunk.h"
 #include "log/format/directory_state.h"

@@ -41,7 +41,8 @@ class ExtentTable {
   // Removes one that is there.
   Extent Take(const CopyId& id);
 
-  // As docs/formats.md has it. Leaves out the holders' incarnations, which no later epoch needs.
+  // As docs/internals/formats.md has it. Leaves out the holders' incarnations, which no later epoch
+  // needs.
   void AppendTo(Bytes& out) const;
   // Throws kCorrupt.
   static ExtentTable Parse(BytesView bytes);
