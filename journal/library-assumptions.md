@@ -67,7 +67,7 @@ cores. An owner asks etcd only while a holder cannot vouch for it.
   In 7.10.2 it no longer waits, and an ingestion counts as a compaction. So the build refuses releases from 7.10.
 - RocksDB rewrites each table once it is 30 days old, since we have a compaction filter. That also drops expired strings.
 - A member cut off from its leader ends its watches after about 5 s. Nodes that follow it see changes that much later.
-- `harbor status` does not show etcd's quota alarm. The [runbook](../docs/operating/runbook.md#etcd-is-lost) has the cure.
+- `harbor status` does not show etcd's quota alarm. The [runbook](../docs/operating/etcd-lost.md) has the cure.
 - Linux can forget a write error on a closed file that it evicts before our sync. The copy then fails its checksum, and is one of
   the m losses. Kernels before 4.17 can forget more.
 - Client connections never change their TLS keys, unlike those between nodes.

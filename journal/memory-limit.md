@@ -77,7 +77,7 @@ reached 961 to 988 MiB in `blobs-flood-16`, and 1,032 in `blobs-crowd-16` on 2 c
 | Batches for the peer | 20 | No: one for each log |
 
 A turn now starts before a large command runs and lasts until it is applied, and applying waits for the node's flushes (23d67d3). So a slow
-stage holds back the clients. [Capacity](../docs/operating/tuning.md#memory) lists the bounds. `LargeValues.*` stalls a disk, the link and the standby
+stage holds back the clients. [Capacity](../docs/operating/memory.md) lists the bounds. `LargeValues.*` stalls a disk, the link and the standby
 in simulated time, and counts what is in flight.
 
 | Peak of a primary / DR node, MiB | Before | After |

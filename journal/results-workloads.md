@@ -145,7 +145,7 @@ The disks did not grow in the 10 s measured.
 
 ## Memory
 
-[Capacity](../docs/operating/tuning.md#memory) says how a node keeps to `storage.memory`.
+[Capacity](../docs/operating/memory.md) says how a node keeps to `storage.memory`.
 
 | Case | `storage.memory`, MiB | Peak of a primary node | Of a DR node | Writes, MiB/s | Reads on DR |
 | --- | ---: | ---: | ---: | ---: | ---: |

@@ -722,7 +722,7 @@ A model that wrote neither commit read these two, and no others. The last commit
 The cause of that regression remains: each missing key adds a note, where it once added nothing. A million different missing keys still make an entry of 30 MB. So do two keys in turn, which the known issue does not cover.
 With keys a few bytes longer, the entry passes 32 MiB and the `DEL` is refused, as the changelog warns.
 
-This breaks nothing in [the guarantees](../docs/concepts/guarantees.md), which have no bound on memory. It widens the exception to [`storage.memory`](../docs/operating/tuning.md#memory), and a line in the known issues is no fix.
+This breaks nothing in [the guarantees](../docs/concepts/guarantees.md), which have no bound on memory. It widens the exception to [`storage.memory`](../docs/operating/memory.md), and a line in the known issues is no fix.
 At 0ef4b180 the case has no expected failure and no bug file, since [that of large values](bugs/large-values-pass-a-small-memory.md) does not mention it. It needs both: the same test with different keys of one slot, and with two keys in turn, at the same 256 MiB.
 
 ## A model's review of 2fa58019

@@ -1,8 +1,10 @@
-"""Runs the commands of docs/operating/runbook.md, with the events that its comments name."""
+"""Runs the commands of the tasks in docs/operating, with the events that comments name."""
 
 import json
 
 from harness.manual import commands_of
+
+TASKS = ["prepare", "promote", "rejoin", "switchover", "etcd-lost"]
 
 
 def test_the_runbook_works_as_written(pair, tmp_path):
@@ -33,9 +35,10 @@ def test_the_runbook_works_as_written(pair, tmp_path):
     expected.update(write("primary", "first"))
     pair.wait_mirrored()
     verbs = []
-    for command in commands_of("operating/runbook.md", happen):
-        verbs.append(command[0])
-        pair.harbor(*command, cwd=tmp_path)
+    for task in TASKS:
+        for command in commands_of(f"operating/{task}.md", happen):
+            verbs.append(command[0])
+            pair.harbor(*command, cwd=tmp_path)
 
     assert {"promote", "rejoin", "switchover", "verify", "recover"} <= set(verbs)
     pair.wait_mirrored()
