@@ -6,6 +6,7 @@ from harness import ROOT
 
 MANUAL = [*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md"), *ROOT.glob("testkit/**/*.md")]
 PAGES = [*MANUAL, *ROOT.glob("journal/*.md")]
+CHECKS = ROOT / "docs/internals/checks.md"
 
 
 def prose(page):
@@ -47,6 +48,13 @@ def test_every_path_in_the_manual_exists():
     assert [p for p in paths if not (ROOT / p).exists() and not (ROOT / "src" / p).exists()] == []
 
 
+def test_every_promise_names_its_checks():
+    page = prose(ROOT / "docs/concepts/guarantees.md").split("\n## Not promised")[0]
+    promises = re.findall(r"^- \*\*(.+?)[.,]?\*\*", page, re.MULTILINE)
+    assert len(promises) > 50
+    assert re.findall(r"^\| \*\*(.+?)\*\* \| `", prose(CHECKS), re.MULTILINE) == promises
+
+
 def test_every_test_that_a_guarantee_names_exists():
     files = [*ROOT.glob("src/**/*_test.cc"), *ROOT.glob("test*/**/*_test.cc"),
              *ROOT.glob("tests/processes/test_*.py")]
@@ -54,7 +62,7 @@ def test_every_test_that_a_guarantee_names_exists():
     known = set(re.findall(r"^def (test_\w+)", code, re.MULTILINE)) | {file.name for file in files}
     for suite, name in re.findall(r"^TEST(?:_[FP])?\(\s*(\w+),\s*(\w+)\)", code, re.MULTILINE):
         known |= {f"{suite}.{name}", f"{suite}.*"}
-    page = prose(ROOT / "docs/concepts/guarantees.md")
+    page = prose(CHECKS)
     named = set(re.findall(r"`(test_[\w.]+|[A-Z][a-z]\w+\.[\w*]+)`", page))
     assert len(named) > 50
     assert named - known == set()
