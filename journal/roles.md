@@ -20,7 +20,7 @@ A deposed cluster could not say who had deposed it, and advised a `rejoin` that 
 | Replace the stored enum by the new type | Rejected. 0.3.0 would call such a record corrupt, instead of asking for a later build. The old fields keep their places, and the state follows at the end. |
 
 The result is nine states, 17 events and one pure function, `Transition`. Its test is the whole table, and it checks four of its five invariants at each step.
-`RoleChange`, which signs each step, was sound and stays.
+`RoleChange`, which signs each step, was sound and stays. Backups and branches have since added two states, two events and a sixth invariant.
 
 Writing the table found three things that the scattered code had allowed.
 
@@ -42,7 +42,7 @@ I read `raft.go` of etcd-io/raft at b34225c, and `src/vsr/replica.zig` and `docs
 
 | | etcd raft | TigerBeetle | Harbor |
 | --- | --- | --- | --- |
-| States | Four, in an enum | Four, in an enum | Nine, in a variant |
+| States | Four, in an enum | Four, in an enum | Eleven, in a variant |
 | Data of one state | Fields of the whole struct, such as `leadTransferee`, which `reset` clears | Fields of the whole replica, pinned down by assertions | Inside the state. Only the reserved reign lies beside it, since six states share it. |
 | Transitions | Four `become` functions, one for each target | Five `transition_to` functions, most named for their source too | One function, with a case for each event |
 | A step that is not allowed | A panic, for three edges | An assertion; the file has about 1,600 | A refusal if an operator asked for it, and no change if a peer did. Only a broken invariant crashes. |

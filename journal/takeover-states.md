@@ -31,10 +31,22 @@ A type that held the writer inside the writable state would have made that a com
 
 ## Beside two other state machines
 
-I read `raft.go` of etcd-io/raft at 00db8d3, and excerpts of TigerBeetle's replica status and its table of recovery cases. [Roles](roles.md#beside-two-other-state-machines) has the wider comparison.
+A model read the transitions and the reads of a new leader in `raft.go` and `log.go` of etcd-io/raft at b34225c. In TigerBeetle at aea893f02, it read `Status`, the opening assertions of three transitions and `quorum_headers` in `src/vsr/replica.zig`, and `recovery_cases` in `src/vsr/journal.zig`.
+Harbor's side is `standing.cc`, `decision.cc` and `extent_judge.h`. [Roles](roles.md#beside-two-other-state-machines) compares the other state machine.
 
 | | etcd raft | TigerBeetle | Harbor |
 | --- | --- | --- | --- |
-| A transition | A `become` function for each target, which panics on a wrong source | Not read for this entry | A function for each target, which checks its source |
-| A member that may have forgotten what it promised | None of its four states stands for that | `recovering_head`: it takes no part until another replica tells it the view | *Lost* or *stale*. No other copy of the log has the answer, so it waits for disks or an operator. |
-| Recovery as a table | No | One row for each pattern of observations about a slot, with one decision for a cluster and one for a lone replica | One row for each finding, with a decision for each consent. The rule for a single stripe is still code, with its table in a comment. |
+| States | Four, in an enum | Four, in an enum | Seven, in a variant, each with its own data |
+| A transition | A `become` function for each target. Three panic on a wrong source. | Five `transition_to` functions. Those that were read assert their source, and much else, such as which timers run. | A function for each target. All but `BecomeFailed` check their source, and little else. |
+| Who may lead | Only a node whose log is as new as its voters' (`isUpToDate`) | The replica whose turn the view's number gives | Any node, since the log is not on its disk. etcd picks one. |
+| Where the log ends | At the new leader's last entry, so there is no search | The pure `quorum_headers` counts copies and *nacks*, which are replicas that never took an operation. | The pure `ExtentJudge` counts blocks, and holders that never took a stripe. |
+| Too little evidence so far | The election is repeated. | `awaiting_quorum` or `awaiting_repair` | *Searching*, which names the nodes that it waits for |
+| All have answered, and data is missing | It has no state for that. `commitTo` panics if told of a commit beyond its log. | `complete_invalid`: it logs that the view change is deadlocked. | *Lost*, which disks that return or an operator's consent can end |
+| Stored state may be too old | It trusts its storage. | `recovering_head`: the replica takes no part until another tells it the view. | *Stale*. No other copy of the log has the answer, so it waits for disks or an operator. |
+| Before serving | It appends an empty entry, and holds reads until an entry of its term has committed. | It goes from `view_change` to `normal`. | *Establishing*: it writes the last stripe and a directory under its own epoch. |
+| Recovery as a table | No | Sixteen rows of observations about a slot, each with one decision for a cluster and one for a lone replica | Seven findings, each with a decision for each consent. The rule for a single stripe is still code, with its table in a comment. |
+
+Takeover is much closer to TigerBeetle's view change than to raft's election, because both expect disks to lose what they had synced. Both drop an entry only when enough members can show that they never had it, and otherwise wait.
+Harbor has two things that neither of these state machines has: a read-only state for when too few nodes are up to commit, and a way out of a loss by consent.
+
+TigerBeetle does two things better. Its table of slots is the code, and some cells are assertions, while Harbor's table for a stripe can drift from the code below it. And its transitions assert what surrounds them, where `Standing` knows nothing of the writer; that gap is what the seven seeds above found.
