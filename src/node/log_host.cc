@@ -246,8 +246,10 @@ Duration LogHost::PauseAfterFailing(LogId log) {
 }
 
 Task<> LogHost::ClaimAndServe(LogId log, Held& held) {
+  const Instant start = Now();
   Claim claim = co_await Claim::Win(cluster_, log);
   LogContext& context = held.context.emplace(cluster_, options_.open_log, std::move(claim), share_);
+  context.steps.Add("claim", Now() - start);
   consents_.PassOn(context);
   Result<> served = co_await Try(FirstOf(Serve(held), UntilClaimedAnew(context), HandOver(held),
                                          UntilStopped(held), VoidGrantsWhileLost(context)));
@@ -293,10 +295,10 @@ Task<> LogHost::Serve(Held& held) {
   }
   consents_.Forget(log);
   retries_.erase(log);
-  spdlog::info("log {} open at position {} in epoch {} after {} ms{}", Raw(log),
+  spdlog::info("log {} open at position {} in epoch {} after {} ms{} ({})", Raw(log),
                held.open ? held.open->open_log.entries.last() : held.lander->stored_end().position,
                Raw(context.claim.epoch()), (Now() - start) / 1ms,
-               context.writable() ? "" : ", for reads only");
+               context.writable() ? "" : ", for reads only", context.steps.Describe());
   changed_.Notify();
   co_await context.UntilClosed();
 }

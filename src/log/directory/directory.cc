@@ -150,10 +150,12 @@ Task<> Directory::MoveToNewExtent(BytesView edits) {
     writer_ = std::move(fresh);
     if (!co_await AppendRecord(rest)) continue;
     snapshot_bytes_ = writer_->extent().payload_bytes;
+    context_.steps.Note("snapshot");
     {
       const auto turn = co_await moving_pointer_.Lock();
       co_await MovePointer();
     }
+    context_.steps.Note("pointer");
     NoteEstablishing();
     if (!co_await AppendRecord(NoEdits())) continue;
     NoteEstablishing();

@@ -5,6 +5,7 @@
 #include "log/directory/node_share.h"
 #include "log/directory/options.h"
 #include "log/directory/standing.h"
+#include "log/directory/step_times.h"
 #include "log/directory/unfinished_extents.h"
 #include "log/directory/unsure_keys.h"
 #include "storage/repair/repairer.h"
@@ -96,6 +97,7 @@ class LogContext {
   UnfinishedExtents unfinished;
   DeleteRation deletes{cluster};
   UnsureKeys unsure;
+  StepTimes steps;
 
  private:
   DemandShares::User tail_{node->tails};

@@ -85,6 +85,7 @@ Task<Look> LookFurther(LogContext& context, Intent intent, const AskPeers& ask_p
   if (search.has_directory) look.known = co_await Recall(search, look.streams, ask_peers);
   // Only now, since a source may still be landing entries.
   if (!is_own) co_await CollectLanded(context, intent, search.found);
+  context.steps.Note("streams");
   look.found = std::move(search.found);
   if (IsLandingStream(context.claim.log())) {
     Mishaps& mishaps = look.found.state.mishaps;

@@ -135,11 +135,13 @@ Task<Writer> OpenEmptyExtent(LogContext& context) {
 }
 
 Task<TakenOver> OpenForWrites(LogContext& context, Inheritance found, Writer first) {
+  context.steps.Note("checks");
   co_await AnnounceAcceptedLoss(context);
   DirectoryState& state = found.state;
   Tail tail = co_await TakeTail(context, found);
   Segment& segment = tail.segment;
   Writer open = co_await OpenWithTail(context, std::move(first), std::move(tail.stripes));
+  context.steps.Note("tail");
   segment.extent = open->extent().id;
   state.open = open->extent();
   context.unsure.NoteStored(segment.last);
@@ -153,6 +155,7 @@ Task<TakenOver> OpenForWrites(LogContext& context, Inheritance found, Writer fir
   if (found.pointer) inherited = found.pointer->directory;
   auto directory = std::make_unique<Directory>(context, std::move(state), std::move(inherited));
   co_await directory->Establish();
+  context.steps.Note("records");
   auto writer = std::make_unique<LogWriter>(context, *directory, std::move(open), segment);
   co_return {std::move(directory), std::move(writer),
              co_await UnpackLanded(std::move(found.landed)), std::move(found.copies)};

@@ -66,7 +66,9 @@ class Search {
         found.state.grant = {};
       }
       ConnectToLanders(context_.cluster, found.state.grant);
+      context_.steps.Note("directory");
       co_await RecoverLog(pointer.ends);
+      context_.steps.Note("extents");
     }
     co_return std::move(searched_);
   }
