@@ -1,11 +1,30 @@
-"""examples/pay_once.py, with TLS, a login and one command line, through a disaster."""
+"""examples/pay_once.py: as the manual shows it, and with TLS through a disaster."""
 
 import json
+import os
+import re
 import ssl
 import subprocess
 import sys
 
-from harness import ROOT, wait_until
+from harness import HARBOR, ROOT, wait_until
+
+
+def test_the_page_on_paying_once_shows_the_real_script_and_output(start_pair, tmp_path):
+    page = (ROOT / "docs/applications/paying-once.md").read_text()
+    assert re.search(r"```lua\n(.*?)```", page, re.S)[1] in (
+        ROOT / "examples/pay_once.py").read_text()
+
+    pair = start_pair(dr=14)
+    for name, target in (("demo", pair.dir), ("examples", ROOT / "examples"), ("harbor", HARBOR)):
+        (tmp_path / name).symlink_to(target)
+    servers = ",".join(pair.processes(site, "node")[0]["client"] for site in ("primary", "dr"))
+    session = "".join(re.findall(r"```console\n(.*?)```", page, re.S))
+    lines = session.replace("127.0.0.1:7000,127.0.0.1:7100", servers).splitlines()
+    commands = "\n".join(line[2:] for line in lines if line.startswith("$ "))
+    ran = subprocess.run(["bash", "-ec", commands], cwd=tmp_path, stdout=subprocess.PIPE, text=True,
+                         env=os.environ | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}, timeout=180)
+    assert ran.stdout.splitlines() == [line for line in lines if not line.startswith("$ ")]
 
 
 def test_the_example_runs_unchanged_through_a_disaster(init_site, tmp_path):
