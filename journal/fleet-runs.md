@@ -1,5 +1,14 @@
 # Runs on separate machines
 
+## Restarts of 1,000 nodes, and of 4,096 logs
+
+These questions were written before the machines were borrowed. On one machine of 32 cores, neither restart had ended after two minutes: the nodes waited for its one disk, and took etcd's cores.
+
+1. Do 667 + 333 nodes restart in 30 s when etcd has its own machines?
+2. Do 400 + 200 nodes with 4,096 logs start and restart there, and what do they cost when idle? A run at full size would be wasted if they do not.
+
+Many nodes can share a machine for this. The cluster has 16 machines of 4 cores for the primary and 14 for DR, which is the fewest for a stripe. Each site has three of 2 cores for etcd, and there is one client.
+
 ## A tenth of the size, with shared streams
 
 These questions were written before the machines were borrowed. One machine of 32 cores cannot answer them, since its nodes share one clock, one disk and one page cache, and loopback costs little.

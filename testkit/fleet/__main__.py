@@ -17,6 +17,7 @@ PHASES = {
     "start": "start what does not run; clients wait until DR is current",
     "fill": "open the accounts, and fill the logs",
     "run": "the load, with slow machines and the schedule of faults",
+    "restart": "kill both sites, start them at one moment, and time their return",
     "promote": "kill the primary and a DR machine, promote DR, and load it",
     "check": "read every covered write back from DR",
     "stop": "kill this host's processes",
@@ -38,6 +39,7 @@ def declare_plan(parser: argparse.ArgumentParser) -> None:
         add(f"--{group}", nargs="+", required=True, metavar="HOST")
     add("--primary-nodes", type=int, default=400, help="in all")
     add("--dr-nodes", type=int, default=200, help="in all")
+    add("--etcd-alone", action="store_true", help="each site's first three hosts get no nodes")
     add("--logs", type=int, help="by default one for each of the primary's nodes")
     add("--rate", type=int, help="requests a second; by default 5,000 for each of those nodes")
     add("--txn-percent", type=int, default=10, help="those that are payment transactions")
@@ -69,7 +71,7 @@ def parse() -> argparse.Namespace:
         add("--data", type=Path, required=True, help="for the nodes' disks")
         add("--out", type=Path, required=True, help="for records and logs")
         add("--number", type=int, default=0, choices=range(RUNS), help="of this run on one fill")
-        if phase in ("run", "promote"):
+        if phase in ("run", "restart", "promote"):
             add("--wait", type=float, default=120, help="seconds to wait for the other hosts")
         if phase == "run":
             add("--disaster", action="store_true", help="end by killing the primary under load")

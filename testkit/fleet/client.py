@@ -75,6 +75,22 @@ class Client:
         with watching(self.host, load, at):
             self.offer(command, "primary", at + min(FLOW_SECONDS, plan.calm))
 
+    def restart(self, at: float) -> None:
+        if self.index != 0:
+            return
+        plan, seconds = self.host.plan, {}
+        sleep_until(at)
+        for site in SITES:
+            wait_for(self.host.cluster(site).ends, f"every log of {site}", poll_seconds=0.5)
+            seconds[site] = round(time.time() - at, 1)
+        written = json.loads(run(*self.bench("primary", "--by-node", "--rate", 0, "--requests",
+                                             plan.logs, "--json", *PATIENT)))
+        if written["covered"] != plan.logs:
+            raise RuntimeError(f"DR confirmed a write in {written['covered']} of {plan.logs} logs")
+        seconds["confirmed"] = round(time.time() - at, 1)
+        self.host.note(f"restart{self.number}-seconds", **seconds)
+        print(seconds)
+
     def promote(self, at: float) -> None:
         plan, load = self.host.plan, f"promoted{self.number}"
         if self.index == 0:

@@ -46,12 +46,15 @@ class Host:
         path = self.out / f"{file}.jsonl"
         return list(map(json.loads, path.read_text().splitlines())) if path.exists() else []
 
+    def cluster(self, site: str) -> Cluster:
+        return Cluster(self.harbor, self.plan.file(site))
+
     def verb(self, site: str, *arguments: object) -> str:
-        return Cluster(self.harbor, self.plan.file(site)).run(*arguments)
+        return self.cluster(site).run(*arguments)
 
     def status(self, site: str) -> Json:
         """Empty if there is none to be had."""
-        return Cluster(self.harbor, self.plan.file(site)).status()
+        return self.cluster(site).status()
 
     def pid_file(self, name: str) -> Path:
         return self.plan.folder / "pids" / name

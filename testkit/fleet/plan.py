@@ -11,6 +11,7 @@ from ..launcher.cluster import Json
 from ..launcher.shell import run
 
 SITES = ("primary", "dr")
+ETCD_MEMBERS = 3
 # Each load pays from its own part of the accounts: one for each run, and one after its promotion.
 RUNS = 4
 # Seconds into a phase.
@@ -37,6 +38,7 @@ class Plan:
     primary: list[str]
     dr: list[str]
     clients: list[str]
+    etcd_alone: bool
     listen: str
     meeting_port: int
     logs: int
@@ -68,8 +70,9 @@ class Plan:
             "dr": ["--role=standby", "--logs", self.logs],
             "primary": ["--role=primary", "--peer", self.file("dr")]}
         for site, role in roles.items():
+            etcd = ["--etcd-hosts", *self.hosts_of(site)[:ETCD_MEMBERS]] if self.etcd_alone else []
             run(self.harbor, "init", "-c", self.file(site), *role, "--secure", "--nodes",
-                nodes[site], *options, "--hosts", *self.hosts_of(site))
+                nodes[site], *options, "--hosts", *self.node_hosts(site), *etcd)
             # A relative path follows the file to each host's own folder.
             self.file(site).write_text(re.sub(r"(?m)^data_dir = .*", 'data_dir = "data"',
                                               self.file(site).read_text()))
@@ -81,6 +84,9 @@ class Plan:
 
     def hosts_of(self, site: str) -> list[str]:
         return self.primary if site == "primary" else self.dr
+
+    def node_hosts(self, site: str) -> list[str]:
+        return self.hosts_of(site)[ETCD_MEMBERS if self.etcd_alone else 0:]
 
     def file(self, site: str) -> Path:
         return self.folder / f"{site}.toml"
@@ -94,12 +100,12 @@ class Plan:
 
     def slow_hosts(self, site: str) -> list[str]:
         """The last ones, since the first have etcd."""
-        hosts = self.hosts_of(site)
+        hosts = self.node_hosts(site)
         count = max(round(self.slow_share * len(hosts)), self.slow_share > 0)
         return hosts[len(hosts) - count:]
 
     def victim(self, site: str, turn: int) -> str:
-        hosts = [host for host in self.hosts_of(site) if host not in self.slow_hosts(site)]
+        hosts = [host for host in self.node_hosts(site) if host not in self.slow_hosts(site)]
         return hosts[-1 - turn % len(hosts)]
 
     def faults(self) -> list[Fault]:

@@ -50,6 +50,11 @@ class Server:
             if disaster and host.site == "primary":
                 self.stop()
 
+    def restart(self, at: float) -> None:
+        self.stop()
+        sleep_until(at)
+        self.start()
+
     def promote(self, at: float) -> None:
         host, plan = self.host, self.host.plan
         sleep_until(at)
@@ -86,7 +91,7 @@ class Server:
 
     def can_bear_loss(self) -> bool:
         """Whether every stripe would stay readable, though earlier rebuilds may be unfinished."""
-        most_here = math.ceil(STRIPE_BLOCKS / (len(self.host.plan.dr) - 1))
+        most_here = math.ceil(STRIPE_BLOCKS / (len(self.host.plan.node_hosts("dr")) - 1))
         left = self.host.status("dr").get("stripes", {}).get("by_blocks_remaining", {0: 1})
         fewest = min(map(int, left), default=STRIPE_BLOCKS)
         return fewest - min(most_here, len(self.host.nodes)) >= DATA_BLOCKS

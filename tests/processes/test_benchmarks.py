@@ -86,6 +86,7 @@ def test_hosts_play_one_schedule_and_the_report_merges_it(fleet, tmp_path):
     assert (tmp_path / "data0" / "data" / "primary-0").is_dir()
     list(map(finish, fleet("fill")))
     list(map(finish, fleet("run")))
+    assert "'confirmed': " in list(map(finish, fleet("restart")))[-1]
     list(map(finish, fleet("check")))
     table = finish(python("-m", "testkit.fleet.report", tmp_path / "out", *PROGRAMS[2:]))
     assert "| Scheduled faults that took place | 2 of 2 |" in table
