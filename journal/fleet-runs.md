@@ -7,7 +7,7 @@ These questions were written before the machines were borrowed. On one machine o
 1. Do 667 + 333 nodes restart in 30 s when etcd has its own machines?
 2. Do 400 + 200 nodes with 4,096 logs start and restart there, and what do they cost when idle? A run at full size would be wasted if they do not.
 
-Many nodes can share a machine for this. The cluster has 16 machines of 4 cores for the primary and 14 for DR, which is the fewest for a stripe. Each site has three of 2 cores for etcd, and there is one client.
+Many nodes can share a machine for this. The cluster has 16 machines of 4 cores for the primary and 14 for DR, which is the fewest for a stripe. Each site has three more for etcd, and there is one client.
 
 ## A tenth of the size, with shared streams
 
