@@ -35,7 +35,7 @@ def test_the_checklist_for_disaster_day_works_as_written(start_pair, tmp_path):
             pair.link("--cut")
             pair.client("primary").pipeline([("SET", "stranded", 1), ("SET", "both", "old")])
             pair.kill(*pair.names("primary", None))
-        elif event == "pay":
+        elif event == "write dr":
             wait_until(lambda: all_nodes_show(confirms=False), "the user's change")
             pair.client("dr", auth=["payments", "secret"]).call("SET", "both", "new")
         else:
@@ -43,7 +43,8 @@ def test_the_checklist_for_disaster_day_works_as_written(start_pair, tmp_path):
             pair.start(*pair.names("primary", "etcd"), *pair.names("primary"))
 
     said = {command[0]: pair.harbor(*command, cwd=tmp_path).stdout
-            for command in commands_of("operating/disaster-day.md", happen)}
+            for task in ("promote", "rejoin", "replay")
+            for command in commands_of(f"operating/{task}.md", happen)}
     assert '(conflict): "both"\nApplied 1 write, and left out 1.' in said["replay"]
     wait_until(lambda: all_nodes_show(confirms=True), "confirmed replies")
     pair.wait_mirrored("dr", "primary")

@@ -37,6 +37,8 @@ def test_the_runbook_works_as_written(pair, tmp_path):
     verbs = []
     for task in TASKS:
         for command in commands_of(f"operating/{task}.md", happen):
+            if command[0] == "user":  # This pair has no users. test_replay.py runs these.
+                continue
             verbs.append(command[0])
             pair.harbor(*command, cwd=tmp_path)
 
