@@ -35,6 +35,12 @@ def test_every_relative_link_resolves():
     assert [f"{page.name}: {link}" for page, link in found if not resolves(page, link)] == []
 
 
+def test_the_manuals_index_lists_every_page():
+    docs = ROOT / "docs"
+    pages = {str(page.relative_to(docs)) for page in docs.rglob("*.md")} - {"README.md"}
+    assert pages - set(links(docs / "README.md")) == set()
+
+
 def test_the_journals_index_lists_every_entry():
     entries = {page.name for page in ROOT.glob("journal/*.md")} - {"README.md"}
     assert entries - set(links(ROOT / "journal/README.md")) == set()
