@@ -27,19 +27,19 @@ def test_the_page_on_restoring_works_as_written(pair, tmp_path):
     (tmp_path / "site").symlink_to(pair.dir)
     client, keys = pair.client("primary"), ["acct:1", "acct:2", "acct:3", "other"]
     client.pipeline([("SET", key, 100) for key in keys[:2]])
-    times = {"2027-01-05T13:46:00Z": mark()}
+    times = {"2027-01-08T21:42:08Z": mark()}
     client.pipeline([("SET", key, 0) for key in keys])
     seen = []
     for command in commands_of("operating/restore.md"):
         output = pair.harbor(*[times.get(word, word) for word in command], cwd=tmp_path).stdout
         if "To undo" in output:
-            times["2027-01-05T14:02:31.118Z"] = output.split("with --at ")[1].split()[0]
+            times["2027-01-08T21:42:12.520Z"] = output.split("with --at ")[1].split()[0]
         seen.append((client.pipeline([("GET", key) for key in keys]), "idempotency" in output))
     bad, good = [b"0"] * 4, [b"100", b"100", None, b"0"]
     assert seen == [(bad, False), (bad, True), (good, True), (bad, False)]
 
     unconfirmed = pair.run("primary", "restore", "--from", "dr", "--at",
-                           times["2027-01-05T13:46:00Z"], expect=2)
+                           times["2027-01-08T21:42:08Z"], expect=2)
     assert "2 keys to put back" in unconfirmed.stdout and "--yes" in unconfirmed.stderr
     assert client.call("GET", "acct:1") == b"0"
 
