@@ -79,7 +79,32 @@ At first a node with wide bounds only deferred to a surer fellow, and otherwise 
 Now such a node keeps its error, so its writes wait. After 30 s, if most nodes answer, it begins a new steady clock. The logs then record a [gap](gaps.md), which is the existing way to say that time is unaccounted for.
 
 The 16 ms is a compromise. Virtual machines had round trips of over 2 ms, and a gap at each death of a ruler would give errors around every older deadline.
-What remains is [a step of one message's delay](bugs/returning-ruler-undoes-a-small-step.md). Ordering all rulers in etcd would remove it, and was not built.
+That left [a step of one message's delay](bugs/returning-ruler-undoes-a-small-step.md).
+
+## A lead names its ruler
+
+Both of those fixes tried to keep rulers so close that their difference would not matter. That cannot hold: a successor cannot know its predecessor's time exactly, and two rulers drift. So safety no longer rests on where a ruler begins, which now only keeps keys from being late.
+
+**Invariant.** A log's time never gains on true time between any two moments, whichever node or site has the log and whichever ruler that follows.
+
+Only the last option was built.
+
+| Option | Verdict |
+| --- | --- |
+| Order rulers in etcd, and let a former one give way | A partition or a lost etcd still leaves two, and a log can move between them. A standby would still undo the step back. |
+| The lowest ruler always wins | A node that wakes can take a log before it hears of that one. |
+| Record a gap at each change | Every death of a ruler would give errors around deadlines. |
+| Each ruler carries its ancestry, and how far it began behind | The allowance for drift grows from the fork. After a partition of an hour, keys would be 360 ms late though the clocks agreed. |
+| **Nodes keep bounds between rulers, and each log converts its lead** | Chosen. It needs no agreement, and a change of ruler already costs a term. |
+
+A node's *chart* has bounds on other rulers less its own. They come from a ruler's start and from calls, and are copied with the time, so a slow answer does not widen them.
+An owner takes the lowest lead that they allow. If the log's last ruler died unheard, an earlier one serves. If it knows none, the log records a gap.
+
+A step back is a step ahead in waiting, for any peer that heard the lead before. So terms sum the widths as the *setback*, which a peer subtracts. A promotion has no upper bound on its step, and begins a new spell instead.
+Using a new spell for rulers too would have been simpler, but a peer that was cut off during the change could then not measure an outage.
+
+The price is that each change makes keys late by up to the width, and by at least the millisecond to which leads are rounded. Before, a returning ruler gave that time back.
+`testkit/model/deadlines.pml` holds in 855,019 states with three terms, and in 37 million with four. Each of five weakenings fails. Neither it nor the simulator has real drift.
 
 ## What is left
 

@@ -22,7 +22,6 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A doubt of `recover` outlasts the return of the true disks (open)](recovers-doubt-outlasts-the-true-disks.md)
 - [Only one of two scans on a connection hears of a move (no fix exists)](second-scan-on-a-connection-misses-a-move.md)
 - [`harbor up` with 600 or 1,000 nodes does not come up on 32 cores (partly open)](up-with-a-thousand-nodes.md)
-- [A ruler that returns undoes its successor's small step back (open)](returning-ruler-undoes-a-small-step.md)
 - [A wait in a later packet can confirm before its unawaited write (no fix exists)](wait-in-a-later-packet-misses-its-write.md)
 
 ## 1. Role changes committed on stale checks
@@ -478,6 +477,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [Asking every address of a peer asked the same dead ones](asking-every-address-asks-two.md)
 - [A consistent cut compared times from two clocks](cut-compares-two-clocks.md)
 - [A new ruler put the site's time ahead, and keys expired early](restarted-ruler-expires-keys-early.md)
+- [A ruler that returned undid its successor's small step back](returning-ruler-undoes-a-small-step.md)
 - [A standby's idea of a log's time ran ahead of its source's](standby-gains-on-its-source.md)
 - [A slow first answer measured an outage short, so expired keys were served](slow-first-answer-serves-keys-late.md)
 - [A new primary that lost etcd was sent in a circle](founding-primary-without-etcd-is-sent-in-a-circle.md)

@@ -1,9 +1,14 @@
-# A ruler that returns undoes its successor's small step back (open)
+# A ruler that returned undid its successor's small step back
 
-**Found by** a model, as what [the new ruler's fix](restarted-ruler-expires-keys-early.md) leaves.
+**Found by** a model, as what [the new ruler's fix](restarted-ruler-expires-keys-early.md) left.
 
-**Showed** In simulation, answers about the time are 12 ms slow, and the ruler is paused. When it wakes, the site's time steps ahead, by at most 16 ms.
+**Showed** In simulation, answers about the time were 12 ms slow, and the ruler was paused. When it woke, every log's time stepped ahead by 12 ms, so keys that were set meanwhile expired that much early.
+The same kind showed at promotions. A primary's ruler that went back by 80 ms gave a step ahead of 60 ms there, and a standby's that went ahead by 80 ms gave 58.
+Once the simulator's judge allowed 1 ms instead of 2 s, an old story had a key end 13 ms early on the third site of a chain.
 
-**Cause** Its successor began at a lower bound. The woken node is the first by id and still its own ruler, so all follow it again. Nothing orders two rulers of one steady clock.
+**Cause** A lead was taken to hold under any ruler, and a lead that a peer had heard was taken to hold though the log's time had gone back since.
 
-**Test** `OpenBug.ARulerThatReturnsUndoesItsSuccessorsSmallStepBack`.
+**Fix** [A lead names its ruler](../clock-spread.md#a-lead-names-its-ruler).
+By reading, two more: a read that hid a key did not wait for the deadline to pass by the ruler, which is up to 4 ms. And a log that went on after a gap took its lead from the middle of its node's error, not the end. Neither has a test of its own.
+
+**Test** `ReturningRuler.PutsNoLogsTimeAhead`, `NewRuler.*`, `RulerStories.ExpireNoKeyEarly` and `ExpiryStories.WithRightClocks`, which all failed before.

@@ -20,8 +20,9 @@ bool Plausible(const SiteTime& time) {
 }
 
 bool Plausible(const std::vector<Lead>& leads) {
-  return leads.size() <= Leads::kMost + 1 &&
-         std::ranges::all_of(leads, [](const Lead& lead) { return Plausible(lead.ms); });
+  return leads.size() <= Leads::kMost + 1 && std::ranges::all_of(leads, [](const Lead& lead) {
+           return Plausible(lead.ms) && Plausible(lead.setback_ms);
+         });
 }
 
 // For whole milliseconds. A lead must never gain by being passed on.
@@ -42,8 +43,9 @@ void ClockComparison::HearSink(const SinkTime& sink, Duration round_trip) {
   const int64_t least_ms = on_arrival_ms - round_trip / 1ms - margin_ms;
   const int64_t most_ms = on_arrival_ms + margin_ms;
   if (!ahead_ || !ahead_->own_base.IsSameAs(clock.base()) ||
-      !ahead_->sink_base.IsSameAs(sink.site.base)) {
-    ahead_ = {clock.base(), sink.site.base, least_ms, most_ms};
+      !ahead_->sink_base.IsSameAs(sink.site.base) || ahead_->own_ruler != clock.ruler() ||
+      ahead_->sink_ruler != sink.ruler) {
+    ahead_ = {clock.base(), sink.site.base, clock.ruler(), sink.ruler, least_ms, most_ms};
   }
   // Each round trip bounds the difference, so a slow one leaves good bounds as they are.
   const int64_t drift_ms = drift_.TakeMs(Now());
@@ -57,19 +59,21 @@ void ClockComparison::HearSink(const SinkTime& sink, Duration round_trip) {
     return;
   LogClock& log = open_log_.executor.clock();
   for (const Lead& lead : sink.leads) {
-    log.Hear({lead.spell, lead.ms - ahead_->most_ms}, std::nullopt);
+    log.Hear({lead.spell, lead.ms - ahead_->most_ms, lead.setback_ms}, std::nullopt);
   }
   if (log.HasMeasured()) open_log_.executor.Beat();
 }
 
 std::optional<SourceTime> ClockComparison::ForSink() const {
-  const SiteTime own = open_log_.context.cluster.clock().Read();
-  if (!ahead_ || !ahead_->own_base.IsSameAs(own.base) ||
+  const ClusterClock& clock = open_log_.context.cluster.clock();
+  const SiteTime own = clock.Read();
+  if (!ahead_ || !ahead_->own_base.IsSameAs(own.base) || ahead_->own_ruler != clock.ruler() ||
       !ClocksAgree(ahead_->least_ms, ahead_->most_ms)) {
     return std::nullopt;
   }
   SourceTime time{ahead_->sink_base, own.Plus(ahead_->least_ms - own.steady_ms),
-                  open_log_.executor.clock().KnownLeads(), ahead_->most_ms - ahead_->least_ms};
+                  open_log_.executor.clock().KnownLeads(), ahead_->most_ms - ahead_->least_ms,
+                  ahead_->sink_ruler};
   for (Lead& lead : time.leads) {
     lead.ms += ahead_->least_ms;
   }
@@ -79,7 +83,8 @@ std::optional<SourceTime> ClockComparison::ForSink() const {
 std::optional<SinkTime> TimeForReceipt(OpenLog& open_log) {
   const ClusterClock& clock = open_log.context.cluster.clock();
   if (!clock.agreed()) return std::nullopt;
-  return SinkTime{clock.Read(), open_log.executor.clock().KnownLeads(), clock.Error() / 1ms};
+  return SinkTime{clock.Read(), open_log.executor.clock().KnownLeads(), clock.Error() / 1ms,
+                  clock.ruler()};
 }
 
 void HearSource(OpenLog& open_log, const SourceTime& source) {
@@ -87,8 +92,11 @@ void HearSource(OpenLog& open_log, const SourceTime& source) {
   if (!Plausible(source.site) || !Plausible(source.leads) || !Plausible(source.slack_ms)) return;
   if (!clock.agreed() || !clock.base().IsSameAs(source.sink_base)) return;
   clock.HearPeer(source.site.Plus(clock.Steady() + source.slack_ms / 2));
-  for (const Lead& lead : source.leads) {
-    open_log.executor.clock().Hear(lead, source.slack_ms);
+  const std::optional<MsRange> ahead = clock.RulerAhead(source.sink_ruler, clock.Steady());
+  if (!ahead) return;
+  for (Lead lead : source.leads) {
+    lead.ms += ahead->least_ms;
+    open_log.executor.clock().Hear(lead, source.slack_ms + ahead->most_ms - ahead->least_ms);
   }
 }
 

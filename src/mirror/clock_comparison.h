@@ -14,7 +14,8 @@ struct SinkTime {
   SiteTime site;
   std::vector<Lead> leads;
   int64_t error_ms = 0;  // Of the steady time on the sink's node.
-  HARBOR_FIELDS(site, leads, error_ms);
+  RulerId ruler{};
+  HARBOR_FIELDS(site, leads, error_ms, ruler);
 };
 
 // Each time is less the sink's steady time.
@@ -23,7 +24,8 @@ struct SourceTime {
   SiteTime site;
   std::vector<Lead> leads;
   int64_t slack_ms = 0;  // By how much all of these may be too low.
-  HARBOR_FIELDS(sink_base, site, leads, slack_ms);
+  RulerId sink_ruler{};
+  HARBOR_FIELDS(sink_base, site, leads, slack_ms, sink_ruler);
 };
 
 // The source's half.
@@ -35,10 +37,12 @@ class ClockComparison {
   std::optional<SourceTime> ForSink() const;
 
  private:
-  // Bounds on this site's steady time less the sink's.
+  // Bounds on this node's ruler less the sink's.
   struct Ahead {
     TimeBase own_base;
     TimeBase sink_base;
+    RulerId own_ruler{};
+    RulerId sink_ruler{};
     int64_t least_ms = 0;
     int64_t most_ms = 0;
     Instant since = Now();

@@ -63,15 +63,8 @@ struct Anchor {
   uint32_t checksum = 0;
   WallMs booted_ms = 0;  // Only 0.3.0 wrote it.
   TimeBase base;
-  // The node's TimeBounds. Releases before 0.4.0 wrote none.
-  int64_t least_us = 0;
-  int64_t most_us = 0;
-  int64_t at_us = 0;
+  RulerChart chart;  // Releases before 0.4.0 wrote none.
 
-  TimeBounds Bounds() const {
-    if (at_us != 0) return {1us * least_us, 1us * most_us, Instant(1us * at_us)};
-    return {1ms * over_monotonic_ms, 1ms * (over_monotonic_ms + 1), Now()};
-  }
   // A file of an earlier release, which ends sooner, has the same sum as one with 0 there.
   uint32_t Checksum() const {
     uint32_t sum = Crc32c(Pack(std::tuple(boot, cluster, over_monotonic_ms, uint32_t{0})));
@@ -80,11 +73,10 @@ struct Anchor {
       sum ^= Crc32c(Pack(std::tuple(base.taken_ms, base.generation, base.revision)));
     }
     if (base.id != 0) sum ^= Crc32c(Pack(base.id));
-    if (at_us != 0) sum ^= Crc32c(Pack(std::tuple(least_us, most_us, at_us)));
+    if (chart.ruler != RulerId{}) sum ^= Crc32c(Pack(chart));
     return sum;
   }
-  HARBOR_FIELDS(boot, cluster, over_monotonic_ms, checksum, booted_ms, base, least_us, most_us,
-                at_us);
+  HARBOR_FIELDS(boot, cluster, over_monotonic_ms, checksum, booted_ms, base, chart);
 };
 
 size_t CountMachines(const View& view, bool (*counts)(const Member&)) {
@@ -118,16 +110,28 @@ ClockKeeper::ClockKeeper(Cluster& cluster, RpcServer& server, std::shared_ptr<Di
 }
 
 void ClockKeeper::Take(const Sample& sample, Basis basis) {
+  const RulerId ruler = clock_.chart().ruler;
   if (basis == Basis::kMachine || !clock_.base().IsSameAs(sample.base) ||
       !AreClose(sample.fix, clock_.fix())) {
     remembered_.reset();
-    bounds_ = sample.bounds;
-  } else {
-    bounds_.Hear(sample.bounds);
+    clock_.chart() = sample.chart;
+  } else if (sample.fix.ruler != RulerId{}) {
+    VouchedChart().Follow(sample.chart);
   }
   basis_ = basis;
   holder_ = sample.holder;
   clock_.Set(sample.base, sample.fix, basis == Basis::kAgreement);
+  // Logs are about to name the new ruler, so a restart should not forget it.
+  if (basis == Basis::kAgreement && clock_.chart().ruler != ruler) {
+    remembered_.reset();
+    scope_.Spawn(Remember());
+  }
+}
+
+// A ruler is sure of its own time, even if it has just woken.
+RulerChart& ClockKeeper::VouchedChart() {
+  if (IsRuler()) clock_.chart().Rule(clock_.ruler(), clock_.fix().over_monotonic, Now());
+  return clock_.chart();
 }
 
 // Nodes that were out of reach while the others booted have an earlier clock, which gives way.
@@ -255,35 +259,33 @@ bool ClockKeeper::IsMajority(const Poll& poll) const {
 
 Task<> ClockKeeper::Recall() {
   const Bytes bytes =
-      co_await Blocking([disk = disk_] { return disk->OpenToRead(kFile)->Read(0, kKiB); });
+      co_await Blocking([disk = disk_] { return disk->OpenToRead(kFile)->Read(0, 4 * kKiB); });
   const auto anchor = UnpackVersioned<Anchor>(kAnchorVersion, "the clock file", bytes);
   if (anchor.checksum != anchor.Checksum() || anchor.boot != boot_ ||
       anchor.cluster != cluster_.settings().id) {
     co_return;
   }
-  const TimeBounds bounds = anchor.Bounds();
-  Take({.base = anchor.base,
-        .fix = {bounds.least, kRecalledError + bounds.width(), Now()},
-        .bounds = bounds},
-       Basis::kEarlierRun);
-  remembered_ = bounds;
+  SteadyFix fix{1ms * anchor.over_monotonic_ms, kRecalledError, Now()};
+  if (const RulerChart& chart = anchor.chart; chart.ruler != RulerId{}) {
+    fix = {chart.own.least(), kRecalledError + chart.own.width(), chart.own.at(), chart.ruler};
+  }
+  Take({.base = anchor.base, .fix = fix, .chart = anchor.chart}, Basis::kEarlierRun);
 }
 
 // The file is of no use after a loss of power, so it is not synced.
 Task<> ClockKeeper::Remember() {
-  if (remembered_ && std::chrono::abs(remembered_->least - bounds_.least) < kSmallError / 2 &&
-      remembered_->width() < bounds_.width() + kSmallError &&
-      bounds_.at < remembered_->at + kRememberInterval) {
+  const Mutex::Guard writing = co_await writing_.Lock();
+  if (remembered_ && std::chrono::abs(remembered_->least() - bounds().least()) < kSmallError / 2 &&
+      remembered_->width() < bounds().width() + kSmallError &&
+      bounds().at() < remembered_->at() + kRememberInterval) {
     co_return;
   }
-  remembered_ = bounds_;
+  remembered_ = bounds();
   Anchor anchor{.boot = boot_,
                 .cluster = cluster_.settings().id,
-                .over_monotonic_ms = bounds_.least / 1ms,
+                .over_monotonic_ms = bounds().least() / 1ms,
                 .base = clock_.base(),
-                .least_us = bounds_.least / 1us,
-                .most_us = bounds_.most / 1us,
-                .at_us = bounds_.at.time_since_epoch() / 1us};
+                .chart = clock_.chart()};
   anchor.checksum = anchor.Checksum();
   const auto written =
       co_await Try(Blocking([disk = disk_, bytes = PackVersioned(kAnchorVersion, anchor)] {
@@ -294,18 +296,15 @@ Task<> ClockKeeper::Remember() {
   if (!written.ok()) remembered_.reset();
 }
 
-Task<ClockReading> ClockKeeper::Answer() const {
-  const int64_t least_us = (Now().time_since_epoch() + bounds_.least) / 1us;
+Task<ClockReading> ClockKeeper::Answer() {
   co_return ClockReading{basis_,
                          clock_.base(),
                          clock_.FineSteady() / 1us,
                          clock_.Error() / 1us,
                          WallNow(),
-                         clock_.ruler(),
                          Holder(),
-                         least_us,
-                         bounds_.width() / 1us,
-                         (Now() - bounds_.at) / 1us,
+                         VouchedChart(),
+                         Now().time_since_epoch() / 1us,
                          defers_};
 }
 
@@ -320,14 +319,17 @@ Task<ClockKeeper::Sample> ClockKeeper::Ask(NodeId node) {
   const SteadyFix fix{.over_monotonic = 1us * read.steady_us - (sent + trip / 2).time_since_epoch(),
                       .error = 1us * read.error_us + trip / 2,
                       .at = sent,
-                      .ruler = read.ruler};
+                      .ruler = read.chart.ruler};
   const WallMs machine_ms =
       std::clamp(WallNow(), read.machine_ms, read.machine_ms + trip / 1ms + 1);
-  const Duration least = 1us * read.least_us - sent.time_since_epoch();
-  const TimeBounds bounds{least - trip - kRounding, least + 1us * read.width_us + kRounding,
-                          sent - 1us * read.age_us};
-  co_return Sample{read.basis,  read.base,  fix, bounds, machine_ms - LeastSteady(),
-                   read.holder, read.defers};
+  const Duration most_ahead = 1us * read.monotonic_us - sent.time_since_epoch();
+  co_return Sample{read.basis,
+                   read.base,
+                   fix,
+                   read.chart.SeenFrom(most_ahead - trip - kRounding, most_ahead + kRounding),
+                   machine_ms - LeastSteady(),
+                   read.holder,
+                   read.defers};
 }
 
 // Asks the next nodes in id order, as the detector does, so that few connections are added.
@@ -349,11 +351,13 @@ Task<ClockKeeper::Poll> ClockKeeper::AskOthers(size_t count, bool hurry) {
   while (auto answer = co_await asking.Next(deadline)) {
     if (!answer->result.ok()) continue;
     poll.push_back(*answer->result);
+    // This node may come to own a log that the other's ruler has timed.
+    if (HasTime(poll.back())) VouchedChart().Hear(poll.back().chart);
     // A silent node must not hold up one that is starting.
     if (hurry && poll.size() == 2) deadline = Now() + kRetry;
   }
   poll.push_back(
-      {basis_, clock_.base(), clock_.fix(), bounds_, WallNow() - LeastSteady(), Holder()});
+      {basis_, clock_.base(), clock_.fix(), clock_.chart(), WallNow() - LeastSteady(), Holder()});
   co_return poll;
 }
 
@@ -374,14 +378,14 @@ Task<> ClockKeeper::KeepInStep() {
   for (Instant followed_at = Now();;) {
     const bool leads = co_await FollowParent() && !co_await FollowHolder();
     if (!leads) followed_at = Now();
-    defers_ = leads && !bounds_.AreClose();
+    defers_ = leads && !bounds().AreClose();
     if (defers_) co_await Sharpen();
     if (defers_ && Now() >= followed_at + kDeference) std::ignore = co_await Try(FoundAgain());
     const bool is_due = Now() >= followed_at + kHandover || clock_.Error() > kSmallError;
-    if (bounds_.AreClose() && (IsRuler() || (leads && is_due && !defers_))) {
+    if (bounds().AreClose() && (IsRuler() || (leads && is_due && !defers_))) {
       defers_ = false;
       // It is its own ruler, so it has no error while it stays so.
-      const Duration offset = IsRuler() ? clock_.fix().over_monotonic : bounds_.least;
+      const Duration offset = IsRuler() ? clock_.fix().over_monotonic : bounds().least();
       Take({.base = clock_.base(), .fix = {offset, {}, Now() + 2 * kRound}}, Basis::kAgreement);
     }
     // Children that asked together would wait for each other, and that counts as error.
@@ -399,16 +403,16 @@ Task<> ClockKeeper::Sharpen() {
   Poll poll = co_await AskOthers(kAskedAtStart);
   poll.pop_back();
   for (const Sample& sample : poll) {
-    if (!HasTime(sample)) continue;
-    bounds_.Hear(sample.bounds);
-    if (!sample.defers && sample.holder != NodeId{} && sample.bounds.at >= bounds_.at)
+    if (HasTime(sample) && !sample.defers && sample.holder != NodeId{} &&
+        sample.chart.own.at() >= bounds().at()) {
       holder_ = sample.holder;
+    }
   }
 }
 
 // A guess would not do: a node that knows better may return, and put the time ahead.
 Task<> ClockKeeper::FoundAgain() {
-  if (!IsMajority(co_await AskOthers(kAskedAtBoot)) || bounds_.AreClose()) co_return;
+  if (!IsMajority(co_await AskOthers(kAskedAtBoot)) || bounds().AreClose()) co_return;
   spdlog::warn("no node that answers is sure of the site's time, so a new steady clock begins");
   co_await Found();
 }
@@ -439,7 +443,7 @@ Task<bool> ClockKeeper::FollowHolder() {
   const NodeId holder = Holder();
   const Member* member = cluster_.view().Find(holder);
   if (IsRuler() || member == nullptr || !member->Alive()) co_return false;
-  if (cluster_.Slow(holder) && bounds_.AreClose()) co_return false;
+  if (cluster_.Slow(holder) && bounds().AreClose()) co_return false;
   co_return co_await Follow(holder) && Holder() == holder;
 }
 
@@ -452,13 +456,16 @@ Task<bool> ClockKeeper::Follow(NodeId node) {
       Take(*sample, Basis::kAgreement);
     }
     if (!sample.ok() || !HasTime(*sample) || sample->defers) co_return tries > 0;
-    bounds_.Hear(sample->bounds);
     const Duration apart =
         std::chrono::abs(sample->fix.over_monotonic - clock_.fix().over_monotonic);
     const Duration error = sample->fix.ErrorNow();
     const bool is_better =
         !IsRuler() && (error <= clock_.Error() || apart > error + clock_.Error());
-    if (is_better || sample->fix.ruler != clock_.ruler()) Take(*sample, Basis::kAgreement);
+    if (is_better || sample->fix.ruler != clock_.ruler()) {
+      Take(*sample, Basis::kAgreement);
+    } else {
+      clock_.chart().Follow(sample->chart);
+    }
     holder_ = sample->holder;
     if (clock_.Error() <= kSmallError) break;
   }

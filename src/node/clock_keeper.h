@@ -3,7 +3,7 @@
 #include "cluster/members/cluster.h"
 #include "core/runtime/disk.h"
 #include "core/runtime/scope.h"
-#include "node/time_bounds.h"
+#include "core/runtime/signal.h"
 
 namespace harbor {
 
@@ -16,15 +16,11 @@ struct ClockReading {
   int64_t steady_us = 0;
   int64_t error_us = 0;
   WallMs machine_ms = 0;
-  RulerId ruler{};
   NodeId holder{};  // The node whose own clock the ruler is, as far as this one knows.
-  // Its TimeBounds: the least steady time, their width, and how long ago a ruler vouched for them.
-  int64_t least_us = 0;
-  int64_t width_us = 0;
-  int64_t age_us = 0;
-  bool defers = false;  // It has no ruler, and knows the time too poorly to be one.
-  HARBOR_FIELDS(basis, base, steady_us, error_us, machine_ms, ruler, holder, least_us, width_us,
-                age_us, defers);
+  RulerChart chart;
+  int64_t monotonic_us = 0;  // The chart is in terms of this clock.
+  bool defers = false;       // It has no ruler, and knows the time too poorly to be one.
+  HARBOR_FIELDS(basis, base, steady_us, error_us, machine_ms, holder, chart, monotonic_us, defers);
 };
 
 struct ReadClock {
@@ -40,6 +36,7 @@ struct ReadClock {
 // From then on one node's clock is the site's ruler. The first member reads it, or makes its own
 // the ruler if it cannot, and the time reaches the others down a tree. Only a node with close
 // TimeBounds may do so. If there is none, a new steady clock begins, and so the logs record a gap.
+// Nothing orders rulers, and several may be in use. Logs allow for that: see CarryLead.
 // Machines' wall clocks change the date, and never steady time.
 class ClockKeeper {
  public:
@@ -52,7 +49,7 @@ class ClockKeeper {
     ClockReading::Basis basis{};
     TimeBase base;
     SteadyFix fix;
-    TimeBounds bounds{fix.over_monotonic, fix.over_monotonic, Now()};
+    RulerChart chart;        // Of the ruler that the fix names, if it names one.
     int64_t machine_ms = 0;  // Less this node's LeastSteady.
     NodeId holder{};
     bool defers = false;
@@ -67,7 +64,7 @@ class ClockKeeper {
   Task<> Run(RpcServer& server);
   Task<> Recall();
   Task<> Remember();
-  Task<ClockReading> Answer() const;
+  Task<ClockReading> Answer();
   Task<Sample> Ask(NodeId node);
   // With `hurry`, two answers are enough.
   Task<Poll> AskOthers(size_t count, bool hurry = false);
@@ -88,8 +85,10 @@ class ClockKeeper {
   Task<bool> Follow(NodeId node);
   bool IsRuler() const { return clock_.fix().ruler == RulerId{}; }
   NodeId Holder() const;
+  const TimeBounds& bounds() const { return clock_.chart().own; }
+  RulerChart& VouchedChart();
   // The date is measured against this, which a slow answer does not move.
-  WallMs LeastSteady() const { return (Now().time_since_epoch() + bounds_.least) / 1ms; }
+  WallMs LeastSteady() const { return (Now().time_since_epoch() + bounds().least()) / 1ms; }
   Task<> ConsiderStep();
   void Take(const Sample& sample, ClockReading::Basis basis);
 
@@ -101,9 +100,9 @@ class ClockKeeper {
                          cluster_.view().OwnerOf(LogId{0}).node != NodeId{};
   ClockReading::Basis basis_ = ClockReading::Basis::kMachine;
   NodeId holder_{};
-  TimeBounds bounds_;
   bool defers_ = false;
   std::optional<TimeBounds> remembered_;
+  Mutex writing_;
   // A step that most machines have made, and since when.
   std::optional<std::pair<int64_t, Instant>> step_;
   Scope scope_;

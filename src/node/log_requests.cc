@@ -264,7 +264,7 @@ Task<Empty> Settle(OpenLog& open_log, SettleGaps request) {
   if (!open_log.executor.Beat()) Fail(Fault::kRefused, "log {} takes no writes", Raw(request.log));
   LogClock& clock = open_log.executor.clock();
   clock.Settle(request.spell, request.outage_ms);
-  while (clock.AwaitsEntryAfterGap() || clock.Unmeasured()) {
+  while (clock.AwaitsEntryOfNewSpell() || clock.Unmeasured()) {
     if (!co_await open_log.entries.grew().WaitFor(5s)) {
       Fail(Fault::kUnavailable, "the log cannot commit; see 'harbor status'");
     }

@@ -9,6 +9,8 @@ namespace {
 
 // Of the site that wrote a key, and of the one that is read.
 constexpr int64_t kSlackMs = 2 * kClockToleranceMs;
+// All that an early expiry is allowed, since times are whole milliseconds.
+constexpr int64_t kRoundingMs = 1;
 constexpr const char* kCount = "count";
 
 size_t CountIn(Transaction& data) { return std::stoul("0" + data.Get(kCount).value); }
@@ -68,9 +70,12 @@ void ExpiryJudge::CheckKey(size_t number, const Reader& reader, const Seen& seen
   };
   const WallMs earliest = key.asked_ms + key.life_ms;
   const WallMs latest = key.answered_ms + key.life_ms;
+  const auto ends_on_time = [&](WallMs end_ms) {
+    verdict_.Require(end_ms + kRoundingMs >= earliest, "early by {} ms: key {} on {}",
+                     earliest - end_ms, number, reader.site);
+  };
   if (seen.fate == LogTime::Fate::kExpired) {
-    if (expired_.emplace(number, reader.site).second)
-      at_most(earliest - reader.answered_ms, 0, "early");
+    if (expired_.emplace(number, reader.site).second) ends_on_time(reader.answered_ms);
     return;
   }
   verdict_.Require(!expired_.contains({number, reader.site}), "back: key {} on {}", number,
@@ -85,7 +90,7 @@ void ExpiryJudge::CheckKey(size_t number, const Reader& reader, const Seen& seen
     if (!were_wrong_) at_most(earliest - reader.answered_ms, 0, "refused early");
     return;
   }
-  at_most(earliest - (reader.answered_ms + seen.most_left_ms), 0, "early");
+  ends_on_time(reader.answered_ms + seen.most_left_ms);
   if (reader.is_primary) {
     const int64_t outages_ms = excuses_outages_ ? OutagesSince(number) : 0;
     at_most(reader.asked_ms + seen.left_ms - latest, outages_ms, "late");

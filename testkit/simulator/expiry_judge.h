@@ -7,9 +7,9 @@
 
 namespace harbor::simulate {
 
-// Holds what sites say about keys against true time, by "Clocks" and "Expiry" in
-// docs/guarantees.md. Keys are numbered from 0, and all dates here are true ones. Nothing excuses
-// an early expiry.
+// Holds what sites say about keys against true time, by "A key has one deadline" in
+// docs/concepts/guarantees.md. Keys are numbered from 0, and all dates here are true ones. Nothing
+// excuses an early expiry.
 class ExpiryJudge {
  public:
   struct Key {

@@ -41,6 +41,20 @@ RulerId ClusterClock::ruler() const {
   return fix_ && fix_->ruler != RulerId{} && Error() < kMostError ? fix_->ruler : own_ruler_;
 }
 
+std::optional<MsRange> ClusterClock::RulerAhead(RulerId other, WallMs steady_ms) const {
+  // Earlier releases named none, and took all nodes' times for one.
+  if (other == ruler() || other == RulerId{} || !fix_) return MsRange{};
+  const std::optional<TimeBounds> charted = chart_.Of(other);
+  if (!charted) return std::nullopt;
+  TimeBounds ahead = *charted;
+  if (ruler() != chart_.ruler) {
+    ahead = ahead + (chart_.own - TimeBounds::Exactly(fix_->over_monotonic, chart_.own.at()));
+  }
+  ahead = ahead.AsOf(Now() - 1ms * std::max<int64_t>(Steady() - steady_ms, 0));
+  return MsRange{std::chrono::floor<std::chrono::milliseconds>(1us * ahead.least_us) / 1ms,
+                 std::chrono::ceil<std::chrono::milliseconds>(1us * ahead.most_us) / 1ms};
+}
+
 Instant ClusterClock::WhenPassed(WallMs steady_ms) const {
   return Now() + 1ms * steady_ms - (FineSteady() - Error());
 }
@@ -65,6 +79,10 @@ void ClusterClock::Set(TimeBase base, SteadyFix fix, bool agreed) {
   // The first base is random.
   if (!fix_ || fix.over_monotonic != fix_->over_monotonic) {
     own_ruler_ = RulerId{fix_ ? Raw(own_ruler_) + 1 : base.id};
+  }
+  if (fix.ruler == RulerId{}) {
+    if (!base.IsSameAs(base_)) chart_ = {};
+    chart_.Rule(own_ruler_, fix.over_monotonic, Now());
   }
   base_ = base;
   fix_ = fix;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/members/time_base.h"
+#include "cluster/members/ruler_chart.h"
 #include "cluster/members/view.h"
 #include "core/runtime/signal.h"
 
@@ -13,10 +13,7 @@ constexpr bool ClocksAgree(WallMs one, WallMs other) {
   return one <= other + kClockToleranceMs && other <= one + kClockToleranceMs;
 }
 
-// The most that two monotonic clocks move apart in so long.
-constexpr Duration DriftIn(Duration span) { return std::max(span, Duration{}) / 10'000; }
-
-// Counts that drift in whole milliseconds.
+// Counts DriftIn in whole milliseconds.
 class DriftMeter {
  public:
   // What has built up by `until`, and has not been taken yet.
@@ -54,6 +51,11 @@ struct SteadyFix {
   Duration ErrorNow() const;
 };
 
+struct MsRange {
+  int64_t least_ms = 0;
+  int64_t most_ms = 0;
+};
+
 // The time that a cluster's nodes agree on. No one machine's clock moves it; ClockKeeper does.
 class ClusterClock {
  public:
@@ -77,6 +79,9 @@ class ClusterClock {
   // How far this node's steady time may be from its ruler's.
   Duration Error() const { return fix_ ? fix_->ErrorNow() : Duration{}; }
   RulerId ruler() const;
+  // By how much another ruler was ahead of this node's at that steady time or later, if it can
+  // tell.
+  std::optional<MsRange> RulerAhead(RulerId other, WallMs steady_ms) const;
 
   // Until it is, the time is only this node's guess, and nothing may be written by it.
   bool agreed() const { return agreed_; }
@@ -90,6 +95,9 @@ class ClusterClock {
 
   // These are the keeper's.
   const SteadyFix& fix() const { return fix_.value(); }
+  const RulerChart& chart() const { return chart_; }
+  RulerChart& chart() { return chart_; }
+  // If the fix names a ruler, the chart must have been moved to that one.
   void Set(TimeBase base, SteadyFix fix, bool agreed);
   void SetMachinesAhead(int64_t of_steady_ms);
 
@@ -98,6 +106,7 @@ class ClusterClock {
   std::optional<SteadyFix> fix_;  // With no keeper, it follows the machine.
   TimeBase base_;
   RulerId own_ruler_{};  // This machine's clock with the offset of `fix_`.
+  RulerChart chart_;
   bool agreed_ = true;
   std::optional<int64_t> machines_ahead_ms_;
   std::optional<int64_t> date_lead_ms_;  // The last of those that agreed with the date.

@@ -5,8 +5,8 @@
 namespace harbor {
 
 // Names one machine's monotonic clock plus a fixed offset, by which nodes measure steady time. Two
-// rulers of a site are close, but nothing bounds how close, so only times by one order events. It
-// is 0 in the terms of earlier releases.
+// rulers of a site are close, but differ. So only times by one order events, and a lead holds only
+// for the one that it names. It is 0 in the terms of earlier releases.
 enum class RulerId : uint64_t {};
 
 // Names a site's steady clock, which begins anew when all its machines have booted. Only two times

@@ -87,9 +87,8 @@ Task<std::optional<Position>> Executor::ReadIn(Credit& line, std::shared_ptr<Job
   if (expiry_ms > std::max(next_entry_ms, at.time_ms)) throw ExpiryIsNotCommitted();
   co_await ReachTime(expiry_ms);
   // As a write's reply does.
-  if (const Instant shown_at = clock_.WhenPassed(at.time_ms); is_primary && Now() < shown_at) {
-    co_await SleepUntil(shown_at);
-  }
+  const Instant shown_at = clock_.WhenPassed(std::max(at.time_ms, expiry_ms));
+  if (is_primary && Now() < shown_at) co_await SleepUntil(shown_at);
   co_return done ? std::optional(at.position) : std::nullopt;
 }
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "log/execute/carried_lead.h"
 #include "log/takeover/new_term.h"
 
 namespace harbor {
@@ -18,7 +19,14 @@ Gap GapAfter(const Term& term, WallMs at_ms) {
           .at_ms = at_ms,
           .ahead_of_date_ms = term.AheadOfDate(),
           .counted_ms = term.doubted_ms,
-          .date_was_denied = term.gaps.date_is_denied};
+          .date_was_denied = term.gaps.date_is_denied,
+          .setback_ms = term.gaps.setback_ms};
+}
+
+int64_t SetbackOf(SpellId spell, const Term& term) {
+  if (spell == term.spell()) return term.gaps.setback_ms;
+  const auto gap = std::ranges::find(term.gaps.remembered, spell, &Gap::spell_before);
+  return gap != term.gaps.remembered.end() ? gap->setback_ms : 0;
 }
 
 }  // namespace
@@ -47,10 +55,26 @@ bool LogClock::RunsOn(const Term& term) const {
   return term.base.id != 0 || (bound.TakesWrites() && term.era == bound.era);
 }
 
-std::optional<int64_t> LogClock::LeadOf(SpellId spell) const {
+// Of the present spell, if this site has kept its time.
+std::optional<Lead> LogClock::OwnLead() const {
   const Term& term = TimedTerm();
-  if (spell == term.spell() && RunsOn(term)) return term.lead_ms;
-  return leads_.Of(spell, site().base());
+  if (!RunsOn(term)) return std::nullopt;
+  return CarryLead(directory_.state().history, term, entries_.end().time_ms, site());
+}
+
+// What must be added to the leads that peers told, for this node's ruler.
+std::optional<int64_t> LogClock::LeadsRulerAheadMs() const {
+  if (leads_.known.empty() || !leads_.base.IsSameAs(site().base())) return std::nullopt;
+  const WallMs end_ms = entries_.end().time_ms - std::ranges::min(leads_.known, {}, &Lead::ms).ms;
+  const std::optional<MsRange> ahead = site().RulerAhead(leads_.ruler, end_ms);
+  return ahead ? std::optional(ahead->least_ms) : std::nullopt;
+}
+
+std::optional<int64_t> LogClock::LeadOf(SpellId spell) const {
+  if (const auto own = OwnLead(); own && own->spell == spell) return own->ms;
+  const auto told_ms = leads_.Of(spell, site().base(), SetbackOf(spell, TimedTerm()));
+  const auto ahead_ms = LeadsRulerAheadMs();
+  return told_ms && ahead_ms ? std::optional(*told_ms + *ahead_ms) : std::nullopt;
 }
 
 // The last entry's time, and what this owner has itself seen pass since. It is later than that
@@ -69,7 +93,7 @@ int64_t LogClock::SureLead() const {
   const Term& term = TimedTerm();
   if (term.id == TermId{}) return 0;
   const std::optional<int64_t> lead_ms = LeadOf(term.spell());
-  return lead_ms ? *lead_ms : LeastTime() - site().Steady();
+  return lead_ms ? *lead_ms : LeastTime() - site().Latest();
 }
 
 WallMs LogClock::Now() const { return site().Steady() + SureLead(); }
@@ -95,15 +119,23 @@ LogClock::Timing LogClock::Wanted() const {
   }
   // A branch's time runs on from its fork, as if it had been made at that moment.
   const std::optional<LogPoint>& fork = directory_.state().fork;
-  if (!LeadOf(term.spell()) && !(fork && fork->position == entries_.last())) {
-    Gap gap = GapAfter(term, entries_.end().time_ms);
-    gap.seen_ms = site().Steady() + timing.lead_ms - gap.at_ms;
-    timing.gaps.Add(gap, next_spell_);
+  if (const std::optional<Lead> own = OwnLead()) {
+    timing.gaps.setback_ms = own->setback_ms;
+  } else {
+    if (!LeadOf(term.spell()) && !(fork && fork->position == entries_.last())) {
+      Gap gap = GapAfter(term, entries_.end().time_ms);
+      gap.seen_ms = site().Latest() + timing.lead_ms - gap.at_ms;
+      timing.gaps.Add(gap, next_spell_);
+    }
+    // Nothing bounds how far the time goes back here, so what other sites know of it must not
+    // count.
+    timing.gaps.spell = next_spell_;
+    timing.gaps.setback_ms = 0;
   }
-  // Within one steady clock, a log that is a little ahead waits for it.
+  // A log that is a little ahead waits for the steady time.
   const int64_t behind_ms =
-      std::max(reached_ms_, entries_.end().time_ms) - site().Steady() - timing.lead_ms;
-  if (behind_ms > (RunsOn(term) ? kClockToleranceMs : 0)) timing.lead_ms += behind_ms;
+      std::max(reached_ms_, entries_.end().time_ms) - site().Latest() - timing.lead_ms;
+  if (behind_ms > kClockToleranceMs) timing.lead_ms += behind_ms;
   if (std::abs(timing.AheadOfDate() - term.AheadOfDate()) <= kDateNoiseMs) {
     timing.date_lead_ms = timing.lead_ms - term.AheadOfDate();
   }
@@ -115,7 +147,7 @@ LogClock::Timing LogClock::Wanted() const {
 // A spell is ahead of a later one by the lengths of the gaps between them.
 void LogClock::Measure(Timing& timing) const {
   Gaps& gaps = timing.gaps;
-  if (settled_ && settled_->spell == gaps.spell) gaps = *settled_;
+  if (settled_ && settled_->spell == gaps.spell) gaps.remembered = settled_->remembered;
   for (size_t first = 0; first < gaps.remembered.size(); ++first) {
     const Gap& gap = gaps.remembered[first];
     if (gap.length_ms) continue;
@@ -139,8 +171,9 @@ bool LogClock::Aligned() const {
 
 Task<> LogClock::Align() {
   Mutex::Guard aligning = co_await aligning_.Lock();
-  // A lead holds only for the steady clock that it was heard by.
+  // A lead holds only for the steady clock and the ruler that it was heard by.
   const auto base = site().base();
+  const RulerId ruler = site().ruler();
   heard_meanwhile_.clear();
   const DirectoryState& state = directory_.state();
   const View& view = context_.cluster.view();
@@ -155,7 +188,8 @@ Task<> LogClock::Align() {
   // An earlier clock may come back, and is then ordered by when it did.
   term.base = {site().base().taken_ms, view.settings.generation, view.LastRevision(),
                site().base().id};
-  term.ruler = site().ruler();
+  term.ruler = ruler;
+  if (ruler != LastTerm().ruler) term.ruler_after_ms = entries_.end().time_ms;
   const TermId id = term.id;
   const Instant last_passed_at = EndSeenAt() + kMostEarly;
   co_await directory_.Commit({.term = std::move(term)}).Get();
@@ -164,7 +198,7 @@ Task<> LogClock::Align() {
   aligned_term_ = id;
   next_spell_ = NewSpell();
   aligning.reset();
-  if (!base.IsSameAs(site().base())) co_return;
+  if (!base.IsSameAs(site().base()) || ruler != site().ruler()) co_return;
   for (const auto& [spell, heard] : std::exchange(heard_meanwhile_, {})) {
     Hear(heard.first, heard.second);
   }
@@ -216,14 +250,22 @@ std::optional<int64_t> LogClock::StalenessMs() const {
 }
 
 std::vector<Lead> LogClock::KnownLeads() const {
-  const Term& term = TimedTerm();
-  std::vector<Lead> known;
-  if (leads_.base.IsSameAs(site().base())) known = leads_.known;
-  if (RunsOn(term)) {
-    std::erase_if(known, [&term](const Lead& lead) { return lead.spell == term.spell(); });
-    known.push_back({term.spell(), term.lead_ms});
+  std::vector<Lead> known = LeadsByOwnRuler().known;
+  if (const std::optional<Lead> own = OwnLead()) {
+    std::erase_if(known, [&own](const Lead& lead) { return lead.spell == own->spell; });
+    // An heir adds its setback to that of the last entry.
+    known.push_back({own->spell, own->ms, SetbackOf(own->spell, LastTerm())});
   }
   return known;
+}
+
+Leads LogClock::LeadsByOwnRuler() const {
+  Leads leads{.base = site().base(), .ruler = site().ruler()};
+  if (const std::optional<int64_t> ahead_ms = LeadsRulerAheadMs()) {
+    leads.known = leads_.known;
+    leads.Lower(-*ahead_ms);
+  }
+  return leads;
 }
 
 void LogClock::Hear(Lead least, std::optional<int64_t> slack_ms) {
@@ -233,8 +275,9 @@ void LogClock::Hear(Lead least, std::optional<int64_t> slack_ms) {
   }
   const DirectoryState& state = directory_.state();
   // A primary's own term says it better.
-  if (state.settings.TakesWrites() && least.spell == TimedTerm().spell() && RunsOn(TimedTerm())) {
-    return;
+  if (state.settings.TakesWrites() && least.spell == TimedTerm().spell() && OwnLead()) return;
+  if (leads_.ruler != site().ruler() || !leads_.base.IsSameAs(site().base())) {
+    leads_ = LeadsByOwnRuler();
   }
   // Only while entries come: two standbys that follow each other would lose time for good.
   if (slack_ms) leads_.Lower(drift_.TakeMs(EndSeenAt()));
@@ -259,13 +302,13 @@ void LogClock::Settle(SpellId spell, std::optional<int64_t> total_ms) {
 }
 
 std::optional<OpenGaps> LogClock::Unmeasured() const {
-  if (!AwaitsEntryAfterGap()) return LastTerm().gaps.Unmeasured(LastTerm().AheadOfDate());
+  if (!AwaitsEntryOfNewSpell()) return LastTerm().gaps.Unmeasured(LastTerm().AheadOfDate());
   const Timing timing = Wanted();
   return timing.gaps.Unmeasured(timing.AheadOfDate());
 }
 
-bool LogClock::AwaitsEntryAfterGap() const {
-  return site().agreed() && Wanted().gaps.count() > LastTerm().gaps.count();
+bool LogClock::AwaitsEntryOfNewSpell() const {
+  return site().agreed() && Wanted().gaps.spell != LastTerm().gaps.spell;
 }
 
 bool LogClock::HasMeasured() const {

@@ -9,7 +9,9 @@ namespace harbor {
 // plus the lead of the log's spell. An owner with no valid lead goes on from the last entry, and
 // its term records a gap. Takeovers, boots and promotions all take this one path.
 //
-// Invariant: the log's time, with its measured gaps, never runs ahead of true time.
+// Invariant: the log's time, with its measured gaps, never gains on true time between any two
+// moments, whichever node or site has the log and whichever ruler that follows. So no key expires
+// early.
 class LogClock {
  public:
   // No entry is committed longer than this before it may be shown. So an owner that cannot tell an
@@ -43,9 +45,9 @@ class LogClock {
   void Hear(Lead least, std::optional<int64_t> slack_ms);
   // Takes an operator's word for the open gaps: their total, or else the dates. Throws kRefused.
   void Settle(SpellId spell, std::optional<int64_t> total_ms);
-  // For a primary. As of the last entry, or of the next if that is the first after a gap.
+  // For a primary. As of the last entry, or of the next if that is the first of a spell.
   std::optional<OpenGaps> Unmeasured() const;
-  bool AwaitsEntryAfterGap() const;
+  bool AwaitsEntryOfNewSpell() const;
   // Whether the next batch would record the length of a gap.
   bool HasMeasured() const;
 
@@ -71,6 +73,9 @@ class LogClock {
   const Term& NextTerm() const { return directory_.state().history.TimesAt(entries_.last() + 1); }
   const Term& TimedTerm() const;
   bool RunsOn(const Term& term) const;
+  std::optional<Lead> OwnLead() const;
+  std::optional<int64_t> LeadsRulerAheadMs() const;
+  Leads LeadsByOwnRuler() const;
   std::optional<int64_t> LeadOf(SpellId spell) const;
   int64_t SureLead() const;
   WallMs LeastTime() const;

@@ -21,8 +21,9 @@ struct Term {
   int64_t doubted_ms = 0;
   TimeBase base;  // Of that steady time.
   Retired retired;
-  Gaps gaps;        // All before its entries, as far as they were measured when it began.
-  RulerId ruler{};  // By which its entries took their times, and waited to be shown.
+  Gaps gaps;                  // All before its entries, as far as they were measured when it began.
+  RulerId ruler{};            // By which its entries took their times, and waited to be shown.
+  WallMs ruler_after_ms = 0;  // The time of the last entry before the log changed to that ruler.
 
   // Earlier releases named no spell, and had one for a whole history.
   SpellId spell() const { return gaps.spell != SpellId{} ? gaps.spell : SpellId{Raw(founder)}; }
@@ -31,7 +32,7 @@ struct Term {
   // When an entry of this time was written.
   WallMs DateOf(WallMs time_ms) const { return time_ms - lead_ms + date_lead_ms; }
   HARBOR_FIELDS(first, id, founder, era, tags, stamp, lead_ms, date_lead_ms, doubted_ms, base,
-                retired, retired, gaps, ruler);
+                retired, retired, gaps, ruler, ruler_after_ms);
 };
 
 // The terms of a log, oldest first. Two logs with one term at a position agree up to there.

@@ -12,10 +12,10 @@ constexpr int64_t kMostOverstatedMs = 2;
 
 }  // namespace
 
-std::optional<int64_t> Leads::Of(SpellId spell, const TimeBase& present) const {
+std::optional<int64_t> Leads::Of(SpellId spell, const TimeBase& present, int64_t setback_ms) const {
   const auto found = std::ranges::find(known, spell, &Lead::spell);
   if (found == known.end() || !base.IsSameAs(present)) return std::nullopt;
-  return found->ms;
+  return found->After(setback_ms);
 }
 
 void Leads::Hear(const TimeBase& present, Lead least, std::optional<int64_t> slack_ms) {
@@ -25,9 +25,13 @@ void Leads::Hear(const TimeBase& present, Lead least, std::optional<int64_t> sla
     known.push_back(least);
     // Each gap loses time, so the oldest spell has the greatest lead.
     if (known.size() > kMost) known.erase(std::ranges::max_element(known, {}, &Lead::ms));
-  } else if (found->ms < least.ms || (slack_ms && found->ms > least.ms + *slack_ms + kNoiseMs)) {
-    found->ms = least.ms;
+    return;
   }
+  const int64_t setback_ms = std::max(found->setback_ms, least.setback_ms);
+  const int64_t known_ms = found->After(setback_ms);
+  const int64_t heard_ms = least.After(setback_ms);
+  const bool is_too_high = slack_ms && known_ms > least.ms + *slack_ms + kNoiseMs;
+  *found = {least.spell, is_too_high ? heard_ms : std::max(known_ms, heard_ms), setback_ms};
 }
 
 void Leads::Lower(int64_t ms) {
@@ -38,8 +42,8 @@ void Leads::Lower(int64_t ms) {
 
 bool Leads::DifferFrom(const Leads& stored) const {
   return std::ranges::any_of(known, [&](const Lead& lead) {
-    const std::optional<int64_t> stored_ms = stored.Of(lead.spell, base);
-    return !stored_ms || lead.ms > *stored_ms + kNoiseMs ||
+    const std::optional<int64_t> stored_ms = stored.Of(lead.spell, base, lead.setback_ms);
+    return !stored_ms || ruler != stored.ruler || lead.ms > *stored_ms + kNoiseMs ||
            lead.ms < *stored_ms - kMostOverstatedMs;
   });
 }

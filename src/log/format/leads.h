@@ -7,19 +7,25 @@ namespace harbor {
 
 // A spell's time less some site's steady time.
 struct Lead {
+  // What is sure to be left of it once the spell's setback has grown to this.
+  int64_t After(int64_t total_setback_ms) const {
+    return ms - std::max<int64_t>(total_setback_ms - setback_ms, 0);
+  }
+
   SpellId spell{};
   int64_t ms = 0;
-  HARBOR_FIELDS(spell, ms);
+  int64_t setback_ms = 0;  // How much of Gaps::setback_ms it allows for.
+  HARBOR_FIELDS(spell, ms, setback_ms);
 };
 
 // What a site has heard of the times of a log's latest spells. No I/O, and no clock.
 //
-// Invariant: while the steady clock of `base` runs, it plus a lead is at most that spell's time.
-// Under any other steady clock the leads are void.
+// Invariant: `ruler` plus a lead, after any later setback, is at most that spell's time. Under any
+// other steady clock than that of `base` the leads are void.
 struct Leads {
   static constexpr size_t kMost = 8;
 
-  std::optional<int64_t> Of(SpellId spell, const TimeBase& present) const;
+  std::optional<int64_t> Of(SpellId spell, const TimeBase& present, int64_t setback_ms = 0) const;
   // Notes that a lead is at least this. With `slack_ms` it is also at most so much more, which lets
   // a standby follow a source whose clocks run slower than its own.
   void Hear(const TimeBase& present, Lead least, std::optional<int64_t> slack_ms = {});
@@ -30,7 +36,8 @@ struct Leads {
 
   TimeBase base;
   std::vector<Lead> known;
-  HARBOR_FIELDS(base, known);
+  RulerId ruler{};
+  HARBOR_FIELDS(base, known, ruler);
 };
 
 }  // namespace harbor

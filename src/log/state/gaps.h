@@ -2,7 +2,8 @@
 
 // A log's time advances only by monotonic clocks. Where none that knew it kept running, as when a
 // site loses power, it goes on from the last entry, and the log has a *gap* of unknown length. The
-// stretches between gaps are *spells*. No I/O, and no clock.
+// stretches between gaps are *spells*. One also ends where a log goes on by what a peer told of its
+// time, as at a promotion. No I/O, and no clock.
 
 #include <optional>
 #include <vector>
@@ -33,10 +34,11 @@ struct Gap {
   // includes this, so it is taken off, or the log would run ahead of true time.
   int64_t seen_ms = 0;
   bool date_was_denied = false;  // As in Gaps, when it began.
+  int64_t setback_ms = 0;        // Likewise.
 
   bool operator==(const Gap&) const = default;
   HARBOR_FIELDS(spell_before, at_ms, ahead_of_date_ms, length_ms, shared_ms, counted_ms, seen_ms,
-                date_was_denied);
+                date_was_denied, setback_ms);
 };
 
 // What a log's gaps may have taken, beyond the log's time.
@@ -70,6 +72,8 @@ struct Gaps {
   int64_t forgotten_ms = 0;     // Their lengths, by the dates where nothing measured them.
   // Most machines' clocks deny the term's date, so no later gap may be settled from it.
   bool date_is_denied = false;
+  // The most by which changes of ruler have set the present spell's time back, in all.
+  int64_t setback_ms = 0;
 
   uint32_t count() const { return forgotten + remembered.size(); }
   SpellId SpellAfter(size_t index) const;
@@ -88,7 +92,7 @@ struct Gaps {
   void Measure(size_t first, size_t last, int64_t total_ms);
 
   bool operator==(const Gaps&) const = default;
-  HARBOR_FIELDS(spell, remembered, forgotten, forgotten_ms, date_is_denied);
+  HARBOR_FIELDS(spell, remembered, forgotten, forgotten_ms, date_is_denied, setback_ms);
 
  private:
   int64_t ByDates(size_t index, int64_t ahead_of_date_ms) const;

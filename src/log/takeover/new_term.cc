@@ -16,7 +16,8 @@ Term NewTerm(const Settings& settings, const History& history, Position last) {
           // Another cluster's base is ordered by the revisions of another etcd.
           .base = times.era == settings.era ? times.base : TimeBase{},
           .gaps = times.gaps,
-          .ruler = times.ruler};
+          .ruler = times.ruler,
+          .ruler_after_ms = times.ruler_after_ms};
 }
 
 bool IsPromotedUnfilled(const LogContext& context, const DirectoryState& state, Position last) {

@@ -1,6 +1,5 @@
 // Slow answers about the time, which must move neither the site's time nor a deadline.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "testkit/simulator/clocks_fixture.h"
@@ -48,6 +47,17 @@ class SlowTime : public Clocks {
     first().machine.Pause();
     RunFor(1s);
     intercept = nullptr;
+  }
+
+  // This stands for drift, which simulated clocks lack.
+  static void MoveTheRuler(Site& site, Duration step) {
+    for (Node& node : site.nodes()) {
+      const auto entered = node.machine.Enter();
+      ClusterClock& clock = node.core->cluster().clock();
+      SteadyFix fix = clock.fix();
+      fix.over_monotonic += step;
+      if (fix.ruler == RulerId{}) clock.Set(clock.base(), fix, /*agreed=*/true);
+    }
   }
 
   // By how much the site's time has moved once answers are quick again.
@@ -189,13 +199,44 @@ TEST_P(SlowClockCalls, ExpireNoKeyEarlyWhenTheOnlyNodeThatIsSureOfTheTimePauses)
 
 INSTANTIATE_TEST_SUITE_P(, SlowClockCalls, testing::Values(SlowLeg::kQuestion, SlowLeg::kAnswer));
 
-TEST(OpenBug, ARulerThatReturnsUndoesItsSuccessorsSmallStepBack) {
+TEST(ReturningRuler, PutsNoLogsTimeAhead) {
   SlowTime time(SlowLeg::kAnswer);
   time.BootTheOthersAndPauseTheRuler(12ms);
   time.RunFor(10s);
-  const int64_t shift_ms = time.ShiftMs([&] { time.first().machine.Resume(); });
-  EXPECT_LE(shift_ms, 16);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(shift_ms, 0), "shift_ms");
+  const int64_t ahead_ms = time.LogAheadMs(time.primary());
+  time.first().machine.Resume();
+  time.RunFor(10s);
+  ExpectUnmoved(time.LogAheadMs(time.primary()) - ahead_ms);
+}
+
+// The two clocks may have drifted apart by 60 ms, but are compared anew.
+TEST(ReturningRuler, SetsNoLogsTimeBackAfterALongPause) {
+  SlowTime time(SlowLeg::kAnswer);
+  time.BootTheOthersAndPauseTheRuler(0ms);
+  time.RunFor(10min);
+  const int64_t ahead_ms = time.LogAheadMs(time.primary());
+  time.first().machine.Resume();
+  time.RunFor(10s);
+  ExpectUnmoved(time.LogAheadMs(time.primary()) - ahead_ms);
+}
+
+TEST(NewRuler, MakesNoStepBackThatAPromotionUndoes) {
+  SlowTime time(SlowLeg::kAnswer, Topology::kPair);
+  time.MakeTheFirstTheRuler();
+  SlowTime::MoveTheRuler(time.primary(), -80ms);
+  time.RunFor(5s);
+  const int64_t ahead_ms = time.LogAheadMs(time.primary());
+  time.RunFor(1s);
+  time.ExpectPromotionNotToPutTheLogAhead(ahead_ms);
+}
+
+TEST(NewRuler, OfAStandbyDoesNotPutItAheadOfItsSource) {
+  SlowTime time(SlowLeg::kAnswer, Topology::kPair);
+  const int64_t ahead_ms = time.LogAheadMs(time.primary());
+  time.RunFor(10s);
+  SlowTime::MoveTheRuler(time.dr(), 80ms);
+  time.RunFor(5s);
+  time.ExpectPromotionNotToPutTheLogAhead(ahead_ms);
 }
 
 TEST(Gap, IsNotMeasuredByAPeersSlowFirstAnswers) {
@@ -220,13 +261,7 @@ TEST(SteadyClock, OfAStandbyThatRunsFastDoesNotGainOnItsSource) {
   const int64_t ahead_ms = time.LogAheadMs(time.primary());
   for (int seconds = 0; seconds < 900; ++seconds) {
     time.RunFor(1s);
-    for (Node& node : time.dr().nodes()) {
-      const auto entered = node.machine.Enter();
-      ClusterClock& clock = node.core->cluster().clock();
-      SteadyFix fix = clock.fix();
-      fix.over_monotonic += 80us;
-      if (fix.ruler == RulerId{}) clock.Set(clock.base(), fix, /*agreed=*/true);
-    }
+    SlowTime::MoveTheRuler(time.dr(), 80us);
   }
   time.ExpectPromotionNotToPutTheLogAhead(ahead_ms);
 }
