@@ -495,6 +495,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [settle-outage believed a date that was denied before the outage](settle-believes-a-date-denied-before-the-outage.md)
 - [settle-outage counted the wait for a promotion twice](settle-counts-the-wait-for-promotion-twice.md)
 - [An heir that was slow just before it got a log was excused](slow-heir-is-excused.md)
+- [One earlier delay denied an heir its excuse](lone-delay-denies-an-heirs-excuse.md)
 - [The total of two outages was split wrongly](total-of-outages-is-split-wrongly.md)
 - [An upgrade during a doubt of 0.3.0 misplaced new keys](upgrade-in-a-doubt-misplaces-keys.md)
 - [A past read of a log that kept no entry stopped its node](past-read-of-a-wholly-trimmed-log-aborts.md)

@@ -10,27 +10,28 @@ constexpr Duration kProofOfCure = 10s;
 constexpr Duration kFirstExcuse = 2min;
 constexpr uint32_t kMostDoublings = 6;
 
-// A single late period may be the takeover's.
-constexpr size_t kLateBeforeLog = 2;
-constexpr size_t kLateWithLog = 3;
+bool IsAboutAsLate(const Delays& own, const Precedent& precedent, size_t periods = 3,
+                   size_t latest = 16) {
+  return own.Reached(precedent.symptom, periods, latest) >= precedent.delay_us * 1us / kAlike;
+}
 
-bool IsAboutAsLate(const Delays& own, const Precedent& precedent, size_t periods) {
-  return own.Reached(precedent.symptom, periods, 16) >= precedent.delay_us * 1us / kAlike;
+// The last late period may be the takeover's, and one more counts only if it came just before.
+bool WasLateBeforeLog(const Delays& own, const Precedent& precedent) {
+  return IsAboutAsLate(own, precedent) || IsAboutAsLate(own, precedent, 2, 4);
 }
 
 }  // namespace
 
 void Precedents::Receive(const Precedent& precedent, Instant now) {
   // What came before the log is this node's own.
-  if (std::holds_alternative<Shunned>(state_) || IsAboutAsLate(own_, precedent, kLateBeforeLog))
-    return;
+  if (std::holds_alternative<Shunned>(state_) || WasLateBeforeLog(own_, precedent)) return;
   state_ = Inherited{precedent, now};
 }
 
 void Precedents::Review(Instant now) {
   Inherited* inherited = std::get_if<Inherited>(&state_);
   if (inherited == nullptr) return;
-  if (IsAboutAsLate(own_, inherited->precedent, kLateWithLog)) {
+  if (IsAboutAsLate(own_, inherited->precedent)) {
     inherited->last_late = now;
   } else if (now >= inherited->last_late.value_or(inherited->received) + kProofOfCure) {
     state_ = {};

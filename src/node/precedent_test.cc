@@ -41,6 +41,15 @@ TEST_F(PrecedentTest, SoIsOneThatBeganWithTheTakeover) {
   EXPECT_TRUE(Excused());
 }
 
+TEST_F(PrecedentTest, SoIsOneThatFollowsALoneDelayOfSecondsAgo) {
+  Pass(250ms, 30ms);
+  Pass(2s, 1ms);
+  Pass(250ms, 100ms);
+  Inherit();
+  Pass(2s, 100ms);
+  EXPECT_TRUE(Excused());
+}
+
 TEST_F(PrecedentTest, AFarLongerDelayIsNot) {
   Inherit();
   Pass(2s, 500ms);
