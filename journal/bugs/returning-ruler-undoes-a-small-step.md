@@ -12,3 +12,5 @@ Once the simulator's judge allowed 1 ms instead of 2 s, an old story had a key e
 By reading, two more: a read that hid a key did not wait for the deadline to pass by the ruler, which is up to 4 ms. And a log that went on after a gap took its lead from the middle of its node's error, not the end. Neither has a test of its own.
 
 **Test** `ReturningRuler.PutsNoLogsTimeAhead`, `NewRuler.*`, `RulerStories.ExpireNoKeyEarly` and `ExpiryStories.WithRightClocks`, which all failed before.
+
+**Not explained** The real-process reproduction of [a slow first answer](slow-first-answer-serves-keys-late.md) ran 19 times with this fix, on an overloaded machine. Once, 4 of 30 keys were served up to 1.3 s late. Once, the primary's three nodes ended while they were being paused and resumed, with no message and no fault that the kernel logged. Neither recurred, and the build before passed 6 of 6.
