@@ -517,3 +517,5 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A restore undid a later write that had changed nothing](restore-undoes-a-write-that-changed-nothing.md)
 - [A backup took a lagging log for one that had stopped](backup-gives-up-on-a-late-log.md)
 - [A time just before a plain promotion was no moment](past-time-before-a-promotion-is-torn.md)
+- [Five verbs exited with 1 for a missing `--yes`](missing-yes-exits-with-1.md)
+- [`link --heal` said nothing of a link that was not running](link-heals-without-its-process.md)

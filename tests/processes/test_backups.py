@@ -99,6 +99,9 @@ def test_the_manuals_commands_bring_back_every_type_of_key(start_pair, new_site,
     assert [got == wanted for got, wanted in zip(latest.client().pipeline(READS),
                                                  client.pipeline(READS))] == [True] * 9
 
+    pair.run("dr", "backup", "run", "--to", tmp_path / "backup", "--new-base-after", 0)
+    assert "--yes" in harbor("backup", "prune", tmp_path / "backup", "--keep", 0, expect=2).stderr
+
 
 def test_agents_outlast_kills_and_a_stopped_store(start_pair, new_site, s3, tmp_path):
     pair = start_pair(settings=TRIMMING, dr=16)

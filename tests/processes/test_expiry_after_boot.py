@@ -71,7 +71,7 @@ def test_status_names_the_outage_and_the_operator_settles_it(init_site):
     assert OUTAGE_MS < status["logs"][0]["open_gaps"]["by_date_ms"] < OUTAGE_MS + 120_000
     assert ["harbor settle-outage" in str(a) for a in status["advice"] if a["topic"] == "outage"] \
         == [True]
-    assert "confirm that length with --yes" in site.run("settle-outage", expect=1).stderr
+    assert "confirm that length with --yes" in site.run("settle-outage", expect=2).stderr
     assert "is not a time" in site.run("settle-outage", "--outage", "soon", expect=2).stderr
     assert site.status()["logs"][0]["open_gaps"]["count"] == 1
 

@@ -64,7 +64,7 @@ def test_a_standby_gives_past_values_through_trims_failures_and_a_promotion(star
     pair.run("dr", "history", "set", "--keep", "3d", "--floor", "1d")
     reseed = "rejoin", "--from", "primary", "--reseed", "--export", pair.dir / "lost.jsonl"
     for drops in [("history", "set", "--keep", "1h"), reseed]:
-        assert "floor" in pair.run("dr", *drops, expect=1).stderr
+        assert "floor" in pair.run("dr", *drops, expect=2).stderr
 
     for node in pair.processes("primary", "node") + pair.processes("dr", "node")[:4]:
         pair.kill(node["name"])

@@ -130,6 +130,13 @@ def test_up_and_start_run_only_what_is_not_running(pair):
     assert "--dr 18" in pair.harbor("up", "--dir", pair.dir, "--dr", 20, expect=2).stderr
 
 
+def test_a_change_to_the_link_warns_while_its_process_is_not_running(pair):
+    pair.kill("link")
+    assert "harbor start" in pair.harbor("link", "--dir", pair.dir, "--heal").stderr
+    pair.start("link")
+    assert pair.harbor("link", "--dir", pair.dir, "--heal").stderr == ""
+
+
 def test_down_spares_a_process_that_took_over_a_pid(pair):
     pair.kill("dr-0")
     pair.pause("dr-1")

@@ -49,7 +49,7 @@ def accept_all_losses(pair, cluster):
 def test_a_primary_serves_what_is_left_only_once_the_loss_is_accepted(start_pair):
     pair = start_pair(logs=1)
     old, new = restore_backup_after_more_writes(pair, "primary")
-    assert "--yes" in pair.run("primary", "accept-loss", expect=1).stderr
+    assert "--yes" in pair.run("primary", "accept-loss", expect=2).stderr
     assert pair.status("primary")["logs"][0]["last"] is None
 
     accept_all_losses(pair, "primary")

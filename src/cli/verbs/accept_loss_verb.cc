@@ -88,7 +88,7 @@ class AcceptLossVerb : public Verb {
   }
 
   void RequireYes() const {
-    if (!yes_) Fail(Fault::kRefused, "nothing was changed; confirm the loss with --yes");
+    if (!yes_) Fail(Fault::kInvalid, "nothing was changed; confirm the loss with --yes");
   }
 
   // Any standby's logs begin so, and only the operator knows that no source will come.

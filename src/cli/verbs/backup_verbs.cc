@@ -306,7 +306,7 @@ class BackupPrune : public BackupVerb {
       fmt::print("There is nothing to prune: a chain goes only once a newer base is {} old.\n",
                  keep_);
     }
-    if (has_work && !yes_) Fail(Fault::kRefused, "nothing was changed; confirm that with --yes");
+    if (has_work && !yes_) Fail(Fault::kInvalid, "nothing was changed; confirm that with --yes");
     return kExitSuccess;
   }
 

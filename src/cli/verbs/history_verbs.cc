@@ -34,7 +34,7 @@ class HistorySet : public Verb {
       before = settings.KeptHistory();
       settings.history = {keep_ms, floor_ms.value_or(std::min(before.floor_ms, keep_ms))};
       if (settings.history->floor_ms >= before.floor_ms || yes_) return;
-      Fail(Fault::kRefused,
+      Fail(Fault::kInvalid,
            "nothing was changed: this lowers the floor of {}, so that history may be dropped; "
            "confirm that with --yes",
            DurationText(1ms * before.floor_ms));

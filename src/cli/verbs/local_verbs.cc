@@ -97,6 +97,11 @@ class Link : public Verb {
     } else {
       fmt::print("{}\n", link->Describe());
     }
+    // No failure, since the conditions are stored, and hold once it runs.
+    if (pair.Find("link").id.state() != ProcessId::State::kRunning) {
+      fmt::print(stderr, "warning: the link is not running; run 'harbor start --dir {} link'\n",
+                 folder_);
+    }
     return kExitSuccess;
   }
 

@@ -277,7 +277,7 @@ class RejoinVerb : public Verb {
     const HistoryPolicy history = admin.view().settings.KeptHistory();
     if (history.floor_ms > 0 && !yes_) {
       Fail(
-          Fault::kRefused,
+          Fault::kInvalid,
           "nothing was changed: a reseed drops the history of {}, which has a floor of {}; confirm "
           "that with --yes",
           name, SpanText(history.floor_ms));

@@ -62,7 +62,7 @@ class SettleOutage : public Verb {
     }
     if (outage_ms) RequireSameOutages(logs);
     Describe(logs, outage_ms);
-    if (!yes_) Fail(Fault::kRefused, "nothing was changed; confirm that length with --yes");
+    if (!yes_) Fail(Fault::kInvalid, "nothing was changed; confirm that length with --yes");
 
     const auto settle = [&](size_t i) {
       return admin.CallOwner(SettleGaps{logs[i].id, logs[i].open_gaps.value().spell, outage_ms});
