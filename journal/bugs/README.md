@@ -480,6 +480,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A ruler that returned undid its successor's small step back](returning-ruler-undoes-a-small-step.md)
 - [A standby's idea of a log's time ran ahead of its source's](standby-gains-on-its-source.md)
 - [A slow first answer measured an outage short, so expired keys were served](slow-first-answer-serves-keys-late.md)
+- [A read beside a commit served keys past their deadline](read-beside-a-commit-serves-expired-keys.md)
 - [A new primary that lost etcd was sent in a circle](founding-primary-without-etcd-is-sent-in-a-circle.md)
 - [A new primary awaited a peer that was removed](founding-primary-awaits-a-removed-peer.md)
 - [A following user's WATCH could get READONLY](following-user-gets-readonly.md)

@@ -195,6 +195,7 @@ class PeerCount {
 class KeyExists final : public Job {
  public:
   explicit KeyExists(BytesView key) : key_(key) {}
+  bool brief() const override { return true; }
   void Run(Transaction& transaction) override {
     exists = transaction.Get(key_).type != Transaction::Type::kNone;
   }

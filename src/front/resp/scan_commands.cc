@@ -147,7 +147,10 @@ class KeyPage final : public Job {
  public:
   KeyPage(ScanOptions options, Bytes from) : options_(std::move(options)), from_(std::move(from)) {}
 
+  bool brief() const override { return true; }
   void Run(Transaction& transaction) override {
+    keys.clear();
+    next.reset();
     for (const Type type : {Type::kString, Type::kHash}) {
       if (options_.type && (options_.type == "string") != (type == Type::kString)) continue;
       PageMeter meter(options_.count);
@@ -259,7 +262,9 @@ Task<> Scan(Client& client, Args args, Reply& reply) {
 // Exact if the log's strings fit one page, and so do its collections.
 class KeyCount final : public Job {
  public:
+  bool brief() const override { return true; }
   void Run(Transaction& transaction) override {
+    keys = 0;
     for (const Type type : {Type::kString, Type::kHash}) {
       uint64_t seen = 0;
       const bool more =

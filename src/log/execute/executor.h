@@ -61,8 +61,9 @@ class Executor {
   Task<> WatchForStalls();
 
   // In executor_reads.cc.
-  // Yields nothing if the job stopped at a large row.
+  // Yields nothing if the job stopped at a large row, or at a key that a commit may renew.
   Task<std::optional<Position>> ReadIn(Credit& line, std::shared_ptr<Job> job);
+  Task<> AwaitCommitsBefore(WallMs time_ms);
   Task<> ReachTime(WallMs time_ms);
   WallMs TimeForRead();
 

@@ -9,7 +9,7 @@ namespace {
 
 constexpr size_t kNodeReadsAtOnce = 64;
 constexpr size_t kLeastReadsAtOnce = 8;
-// Reads share the time of a commit in flight for this long.
+// No read waits for a commit that has been in flight for this long.
 constexpr Duration kStuckCommit = 1s;
 constexpr Duration kLongestWaitForState = 30s;
 
@@ -30,10 +30,15 @@ bool RunUnlessStopped(Job& job, Transaction& transaction) try {
 // A standby has only its entries. A primary that cannot write still shows no key past its deadline.
 WallMs Executor::TimeForRead() {
   if (!IsPrimary()) return 0;
-  if (WhyNotWritable()) return clock_.Now();
-  if (uncommitted_.empty()) return clock_.Tick();
-  const bool stuck = clock_.Now() > uncommitted_.front() + kStuckCommit / 1ms;
-  return stuck ? clock_.Now() : uncommitted_.front();
+  return WhyNotWritable() ? clock_.Now() : clock_.Tick();
+}
+
+Task<> Executor::AwaitCommitsBefore(WallMs time_ms) {
+  while (!uncommitted_.empty() && uncommitted_.front() < time_ms) {
+    const Duration age = 1ms * (std::max(clock_.Now(), time_ms) - uncommitted_.front());
+    if (age >= kStuckCommit) break;
+    if (!co_await batch_ended_.WaitFor(kStuckCommit - age)) break;
+  }
 }
 
 // Reads of large rows wait for memory on their threads, so they have a line of their own. So have
@@ -61,9 +66,13 @@ Task<std::optional<Position>> Executor::ReadIn(Credit& line, std::shared_ptr<Job
   const Instant give_up = Now() + kLongestWaitForState;
   ClusterClock& time = context_.cluster.clock();
   if (!time.agreed() && !WhyNotWritable()) co_await time.AwaitAgreed();
-  const Position last = entries_.last();
   const bool is_primary = IsPrimary();
   const WallMs clock_ms = TimeForRead();
+  // A commit in flight has an earlier time, so it may use or renew a key that has expired since.
+  // A read that can be stopped at such a key waits only if it meets one, by coming here again.
+  const bool may_stop = &line == &small_reads_;
+  if (!may_stop) co_await AwaitCommitsBefore(clock_ms);
+  const Position last = entries_.last();
   // Every entry after `last` will be at least as new as this.
   const WallMs next_entry_ms = uncommitted_.empty() ? clock_ms : uncommitted_.front();
   co_await proof_.Prove();
@@ -74,17 +83,19 @@ Task<std::optional<Position>> Executor::ReadIn(Credit& line, std::shared_ptr<Job
   const Applied at = snapshot->applied();
   // A seed may have begun meanwhile.
   check_whole(at.position);
-  const auto [done, expiry_ms] = co_await BlockingOnTables(
-      [job, snapshot = std::move(snapshot), small = &line == &small_reads_,
-       now = clock_.TimeForRead(at.position, clock_ms, is_primary)] {
-        const LargeRowTurn turn(small);
-        const auto reading = Reading::Create(snapshot, now);
+  const WallMs settled_ms = std::max(next_entry_ms, at.time_ms);
+  const auto [done, expiry_ms] =
+      co_await BlockingOnTables([job, snapshot = std::move(snapshot), may_stop, settled_ms,
+                                 now = clock_.TimeForRead(at.position, clock_ms, is_primary)] {
+        const LargeRowTurn turn(may_stop);
+        const auto reading =
+            Reading::Create(snapshot, now, may_stop ? std::optional(settled_ms) : std::nullopt);
         const bool done = RunUnlessStopped(*job, reading->transaction());
         return std::pair(done, reading->latest_expiry_seen());
       });
   context_.unsure.RequireTimeReached(expiry_ms, at.position);
-  // A commit under way may yet renew the key.
-  if (expiry_ms > std::max(next_entry_ms, at.time_ms)) throw ExpiryIsNotCommitted();
+  // A stuck commit may yet renew the key.
+  if (expiry_ms > settled_ms) throw ExpiryIsNotCommitted();
   co_await ReachTime(expiry_ms);
   // As a write's reply does.
   const Instant shown_at = clock_.WhenPassed(std::max(at.time_ms, expiry_ms));

@@ -18,7 +18,9 @@ RowKind RowKindOf(KeyType type) {
 LogTime::Fate KeyReader::FateOf(Deadline deadline) {
   const LogTime::Fate fate = time_.Judge(deadline);
   if (fate == LogTime::Fate::kExpired) {
-    latest_expiry_seen_ = std::max(latest_expiry_seen_, time_.SureEnd(deadline));
+    const WallMs end_ms = time_.SureEnd(deadline);
+    if (stop_after_ms_ && end_ms > *stop_after_ms_) throw NeedsThread();
+    latest_expiry_seen_ = std::max(latest_expiry_seen_, end_ms);
   }
   return fate;
 }

@@ -38,11 +38,12 @@ class KeyReader : public Transaction {
   // Whether the key exists now. Throws kUnavailable if that is in doubt.
   bool IsLive(const Key& stored) { return stored.type != Type::kNone && !Hides(stored.deadline); }
   bool Hides(Deadline deadline);
-  // An expiry that it finds counts as seen.
+  // An expiry that it finds counts as seen. Throws NeedsThread at one after `stop_after_ms_`.
   LogTime::Fate FateOf(Deadline deadline);
 
   LogTime time_;
   WallMs latest_expiry_seen_ = 0;
+  std::optional<WallMs> stop_after_ms_;
 
  private:
   // A command looks a key up, and then the change that it makes does so again.

@@ -6,8 +6,10 @@ namespace {
 
 class SnapshotReading final : public Reading, private KeyReader {
  public:
-  SnapshotReading(std::shared_ptr<const Snapshot> snapshot, LogTime time) {
+  SnapshotReading(std::shared_ptr<const Snapshot> snapshot, LogTime time,
+                  std::optional<WallMs> stop_after_ms) {
     time_ = std::move(time);
+    stop_after_ms_ = stop_after_ms;
     // Rows that expired before the snapshot's time may be gone, so none of them may show.
     time_.now_ms = std::max(time_.now_ms, snapshot->applied().time_ms);
     snapshot_.Reset(std::move(snapshot));
@@ -44,8 +46,9 @@ class SnapshotReading final : public Reading, private KeyReader {
 
 }  // namespace
 
-std::unique_ptr<Reading> Reading::Create(std::shared_ptr<const Snapshot> snapshot, LogTime time) {
-  return std::make_unique<SnapshotReading>(std::move(snapshot), std::move(time));
+std::unique_ptr<Reading> Reading::Create(std::shared_ptr<const Snapshot> snapshot, LogTime time,
+                                         std::optional<WallMs> stop_after_ms) {
+  return std::make_unique<SnapshotReading>(std::move(snapshot), std::move(time), stop_after_ms);
 }
 
 }  // namespace harbor

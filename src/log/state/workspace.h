@@ -10,7 +10,9 @@ namespace harbor {
 // A Transaction that only reads.
 class Reading {
  public:
-  static std::unique_ptr<Reading> Create(std::shared_ptr<const Snapshot> snapshot, LogTime time);
+  // It throws NeedsThread rather than hide a key that expired after `stop_after_ms`.
+  static std::unique_ptr<Reading> Create(std::shared_ptr<const Snapshot> snapshot, LogTime time,
+                                         std::optional<WallMs> stop_after_ms = {});
   virtual ~Reading() = default;
 
   virtual Transaction& transaction() = 0;
