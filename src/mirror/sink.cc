@@ -47,8 +47,8 @@ Future<SinkState> Sink::Answer(Probe probe) { return Start(scope_, Describe(std:
 Task<SinkState> Sink::Describe(Probe probe) {
   co_await YieldIfOutranked(open_log_, probe.news);
   NoteSource(probe.route.from, {probe.source_name, probe.source_addresses});
-  std::string damage(open_log_.landed.WhyUnsound());
-  if (damage.empty()) {
+  std::optional<std::string> damage = open_log_.landed.WhyUnsound();
+  if (!damage) {
     // Below full width the log's tail is not stored widely enough to be claimed.
     open_log_.context.RequireWritable();
     if (open_log_.context.standing.IsHeldUp() && open_log_.turn.locked()) {
@@ -79,7 +79,7 @@ Task<SinkState> Sink::Describe(Probe probe) {
       .may_go_back = state.settings.IsFrozen(),
       .progress = ProgressOfSeed(),
       .primaries = state.settings.primaries,
-      .damage = std::move(damage),
+      .damage = damage.value_or(""),
       // Each `rejoin` counts as a demotion.
       .wants_rows = last == 0 && state.settings.demotions > 0,
       .lacks_room = lacks_room,
@@ -116,9 +116,7 @@ std::optional<SinkTime> Sink::Answer(const CheckIn& check_in) {
   NoteLag(check_in.lag_ms);
   if (check_in.time && open_log_.state().grant.term != TermId{})
     HearSource(open_log_, *check_in.time);
-  if (const std::string_view damage = open_log_.landed.WhyUnsound(); !damage.empty()) {
-    throw DamageAtPeer(damage);
-  }
+  if (const auto damage = open_log_.landed.WhyUnsound()) throw DamageAtPeer(*damage);
   if (open_log_.entries.last() < check_in.confirmed) {
     open_log_.landed.Remind();
     Fail(Fault::kUnavailable, "the log lacks entries that have landed");
@@ -159,9 +157,7 @@ void Sink::CheckTakesEntries(const Reign& source, Position end) const {
   CheckSource(open_log_.state(), end, source);
   context.RequireWritable();
   if (!HasRoomForDeletes(context.cluster)) throw DisksAreFull();
-  if (const std::string_view damage = open_log_.landed.WhyUnsound(); !damage.empty()) {
-    throw DamageAtPeer(damage);
-  }
+  if (const auto damage = open_log_.landed.WhyUnsound()) throw DamageAtPeer(*damage);
   if (open_log_.landed.stripes() == LandedEntries::Stripes::kOutOfReach) {
     Fail(Fault::kUnavailable,
          "the peer cannot read all of its data until more of its nodes are up");

@@ -3,6 +3,7 @@
 #include "cluster/members/detector.h"
 #include "cluster/members/landing_streams.h"
 #include "cluster/members/placement.h"
+#include "core/runtime/racers.h"
 #include "log/commit/relayed_collect.h"
 #include "log/directory/heir_warming.h"
 #include "log/owner/filling.h"
@@ -154,11 +155,9 @@ Task<> FailOnceShortOfNodes(const LogContext& context) {
   Fail(Fault::kUnavailable, "too few nodes are up to write a stripe");
 }
 
-Task<> Finish(Future<> work) { co_await work.Get(); }
-
 Task<Empty> FlushAndTrim(OpenLog& open_log, CheckpointLog /*request*/) {
   // A commit must not be cancelled, so the work itself goes on.
-  co_await FirstOf(Finish(Start(open_log.scope, open_log.Checkpoint())),
+  co_await FirstOf(Finish(Start(open_log.scope, open_log.Checkpoint()).Get()),
                    FailOnceShortOfNodes(open_log.context));
   co_return {};
 }

@@ -101,7 +101,7 @@ std::vector<CopyId> LossWatch::UnlessFading(std::vector<CopyId> lost) const {
   const auto fades = [this](const CopyId& extent) {
     return open_log_.catalog.IsToBeTrimmed(extent);
   };
-  if (open_log_.applier.problem().empty() && std::ranges::all_of(lost, fades)) lost.clear();
+  if (!open_log_.applier.unreadable() && std::ranges::all_of(lost, fades)) lost.clear();
   return lost;
 }
 

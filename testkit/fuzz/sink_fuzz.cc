@@ -123,7 +123,7 @@ void SendAll(FuzzedDataProvider& input, LogRig& rig, OpenLog& open_log) {
 }
 
 void CheckReadable(LogRig& rig, OpenLog& open_log) {
-  HARBOR_CHECK(!open_log.context.closed() && open_log.applier.problem().empty());
+  HARBOR_CHECK(!open_log.context.closed() && !open_log.applier.unreadable());
   HARBOR_CHECK(open_log.entries.first() > 0 && open_log.entries.end().time_ms >= 0);
   for (Position next = open_log.entries.first(); next <= open_log.entries.last();) {
     for (const RunPtr& run : rig.world.Run(open_log.entries.Read(next, kMiB, Priority::kRead))) {

@@ -6,6 +6,7 @@
 #include "cli/operate/reigns.h"
 #include "cluster/members/levels.h"
 #include "core/runtime/promise.h"
+#include "core/runtime/racers.h"
 #include "mirror/admission.h"
 
 namespace harbor {
@@ -110,16 +111,13 @@ Task<> PauseDrainAndCrown(RoleChange& from, RoleChange& to, Reign reign) {
   co_await to.Commit(role_events::Crown{reign});
 }
 
-Task<> FailAfter(Duration time) {
-  co_await Sleep(time);
-  Fail(Fault::kTimeout, "the pause took too long");
-}
-
 // Swaps the writer, or else gives `from` its writes back if that is surely safe.
 Task<> HandOver(RoleChange& from, RoleChange& to, Reign reign) {
   // A drain that is late says why, just before this.
   const Duration limit = kLongestPause + 500ms;
-  Result<> done = co_await Try(FirstOf(PauseDrainAndCrown(from, to, reign), FailAfter(limit)));
+  Result<> done =
+      co_await Try(FirstOf(PauseDrainAndCrown(from, to, reign),
+                           FailAfter(limit, Fault::kTimeout, "the pause took too long")));
   if (!done.ok() && to.in_doubt()) done = co_await Try(to.Commit(role_events::Crown{reign}));
   if (done.ok()) co_return;
   const Settings& heir = to.site().settings();

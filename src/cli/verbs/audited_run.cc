@@ -5,6 +5,7 @@
 #include "cli/verbs/admin.h"
 #include "cluster/etcd/etcd_store.h"
 #include "core/runtime/promise.h"
+#include "core/runtime/racers.h"
 #include "core/system/certificates.h"
 #include "front/config/tls_folder.h"
 
@@ -52,15 +53,13 @@ std::string ResultOf(Result<int> outcome) {
   return outcome.Is(Fault::kRefused) ? "refused" : "failed";
 }
 
-Task<> Await(Future<> future) { co_await future.Get(); }
-
 Task<> FailAt(Instant deadline) {
   co_await SleepUntil(deadline);
   Fail(Fault::kTimeout, "etcd does not answer");
 }
 
 Task<Result<>> OutcomeBy(Future<> future, Instant deadline) {
-  co_return co_await Try(FirstOf(Await(std::move(future)), FailAt(deadline)));
+  co_return co_await Try(FirstOf(Finish(future.Get()), FailAt(deadline)));
 }
 
 }  // namespace

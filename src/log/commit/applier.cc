@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "core/runtime/racers.h"
+
 namespace harbor {
 namespace {
 
@@ -24,8 +26,6 @@ constexpr uint64_t kCompactionHalvings = 2;
 // A log slower than this has only heartbeats.
 constexpr uint64_t kIdleBytesPerSecond = 2 * kKiB;
 
-Task<> Await(Future<> future) { co_await future.Get(); }
-
 }  // namespace
 
 Applier::Applier(LogContext& context, Directory& directory, LogEntries& entries,
@@ -41,14 +41,18 @@ Applier::Applier(LogContext& context, Directory& directory, LogEntries& entries,
   if (context.writable()) scope_.Spawn(CloseOnceStuck());
 }
 
+std::string Applier::problem() const {
+  return broken_by_ ? fmt::format("the state cannot be read: {}", broken_by_->what()) : "";
+}
+
 Task<> Applier::Run() {
   while (true) {
     auto ended = co_await Try(OpenAndFollow());
     engine_calls_.Cancel();
     engine_.reset();
     if (ended.Is(Fault::kFenced)) *ended;
-    problem_ = fmt::format("the state cannot be read: {}", ended.error().what());
-    spdlog::warn("log {}: {}", Raw(context_.claim.log()), problem_);
+    broken_by_ = ended.error();
+    spdlog::warn("log {}: {}", Raw(context_.claim.log()), problem());
     ++failures_;
     progressed_.Notify();
     co_await Sleep(500ms);
@@ -63,7 +67,7 @@ Task<> Applier::OpenAndFollow() {
   engine_ = co_await engines_.Open(files_);
   backlog_.NoteOpened(Now(), applied());
   progressed_.Notify();
-  co_await FirstOf(Follow(), Await(failure_));
+  co_await FirstOf(Follow(), Finish(failure_.Get()));
 }
 
 Task<> Applier::MeasureRate() {
@@ -134,7 +138,7 @@ Task<> Applier::Replay() {
 
 Task<> Applier::Follow() {
   co_await Replay();
-  problem_.clear();
+  broken_by_.reset();
   while (true) {
     while (Next() > entries_.last()) {
       co_await entries_.grew().Wait();
@@ -149,7 +153,7 @@ Task<> Applier::Follow() {
 Task<std::shared_ptr<const Snapshot>> Applier::SnapshotFrom(Position position, Instant give_up) {
   const uint64_t failures = failures_;
   while (!engine_ || applied() < position) {
-    if (failures_ != failures) throw Error(Fault::kUnavailable, problem_);
+    if (failures_ != failures) throw Error(Fault::kUnavailable, problem());
     if (Now() >= give_up) Fail(Fault::kUnavailable, "the log's entries are still being applied");
     wanted_ = std::max(wanted_, position);
     hurry_.Notify();
@@ -185,7 +189,7 @@ Task<> Applier::AwaitSmallBacklog() {
   co_await CatchUpTo(kMaxUnappliedBytes);
   if (filling_.next() > Now()) co_await SleepUntil(filling_.next());
   // A state that cannot be read is a reason to refuse entries, and not to keep them waiting.
-  while (IsFarBehind() && problem_.empty()) {
+  while (IsFarBehind() && !unreadable()) {
     co_await progressed_.Wait();
   }
 }

@@ -25,8 +25,10 @@ class Applier {
   Position flushed() const { return engine_ ? engine_->flushed().position : 0; }
   // Counts the times that the engine has lost what it had not flushed.
   uint64_t failures() const { return failures_; }
-  // Set from a failure until the engine has caught up again.
-  const std::string& problem() const { return problem_; }
+  // True from a failure until the engine has caught up again.
+  bool unreadable() const { return broken_by_.has_value(); }
+  // Says why, for an operator. Otherwise it is empty.
+  std::string problem() const;
   // About how long a read of the last entry would wait. 0 if that is under a second or so.
   Duration backlog() const { return backlog_.Wait(Now(), Next() - 1, entries_.last()); }
   bool IsFarBehind() const { return backlog() >= kLongestBacklog; }
@@ -95,7 +97,7 @@ class Applier {
   uint64_t bytes_charged_ = 0;
   Instant room_awaited_until_;
   Position wanted_ = 0;  // Someone is waiting for this to be applied.
-  std::string problem_;
+  std::optional<Error> broken_by_;
   Signal progressed_;
   Signal hurry_;
   Scope engine_calls_;

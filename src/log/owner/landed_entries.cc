@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/members/landing_streams.h"
+#include "core/runtime/racers.h"
 #include "core/runtime/ticks.h"
 #include "log/commit/node_tick.h"
 #include "log/takeover/takeover.h"
@@ -16,16 +17,6 @@ constexpr Duration kLongestUnserved = 3s;  // Longer than a takeover.
 constexpr Duration kGrantRetryInterval = 200ms;
 // Compressed. Less is quicker to unpack than to hand to another thread.
 constexpr size_t kInlineCollectedBytes = 2 * kInlineBytes;
-
-Task<> FailAfter(Duration patience) {
-  co_await Sleep(patience);
-  Fail(Fault::kUnavailable, "a landing stream with this log's newest entries is not served");
-}
-
-template <class T>
-Task<> Finish(Task<T> task) {
-  co_await task;
-}
 
 // A stream that has lost data fails until an operator accepts that, and remembers it afterwards.
 bool Voids(Result<Collected>& answer, const Grant& grant, LogId stream) {
@@ -58,8 +49,10 @@ Task<> LandedEntries::CatchUp() {
 }
 
 Task<> LandedEntries::CatchUpOnce() {
-  auto done =
-      co_await Try(FirstOf(Finish(CollectAll(Round::kLinearizable)), FailAfter(kCatchUpPatience)));
+  auto done = co_await Try(
+      FirstOf(Finish(CollectAll(Round::kLinearizable)),
+              FailAfter(kCatchUpPatience, Fault::kUnavailable,
+                        "a landing stream with this log's newest entries is not served")));
   if (done.Is(Fault::kFenced)) CloseLog(done.error());
   *done;
 }
@@ -122,11 +115,12 @@ Task<> LandedEntries::DrainAndDropGrant() {
   HARBOR_CHECK(entries_.stored() == entries_.last());
 }
 
-std::string_view LandedEntries::WhyUnsound() const {
+std::optional<std::string> LandedEntries::WhyUnsound() const {
   if (context_.standing.HasLost()) return "it has lost committed data";
   if (stripes_ == Stripes::kSuspect) return "a stripe of it cannot be read";
   if (grant() && grant().id == voided_) return "entries that had landed may be lost";
-  return applier_.problem();
+  if (applier_.unreadable()) return applier_.problem();
+  return std::nullopt;
 }
 
 void LandedEntries::NoteStripes(Stripes stripes) {
@@ -148,7 +142,7 @@ bool LandedEntries::MayLackALander() const {
 
 // Full landers are no bound on the backlog, since each read empties them.
 bool LandedEntries::MayLand() const {
-  return context_.options.landing && WhyUnsound().empty() && stripes() == Stripes::kReadable &&
+  return context_.options.landing && !WhyUnsound() && stripes() == Stripes::kReadable &&
          !applier_.IsFarBehind();
 }
 

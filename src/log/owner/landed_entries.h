@@ -32,8 +32,8 @@ class LandedEntries {
   Task<> Revoke();
   // Ends an own grant soon, for good, so that an heir needs no stream.
   void PrepareToLeave() { own_.Retire(); }
-  // Why nothing may be confirmed for this log just now, or empty.
-  std::string_view WhyUnsound() const;
+  // Why nothing may be confirmed for this log just now, if that is so.
+  std::optional<std::string> WhyUnsound() const;
   // Nothing new is confirmed while a stripe is unreadable. Only a suspected loss is unsound, since
   // what was confirmed before outlasts nodes that are merely down.
   enum class Stripes : uint8_t { kReadable, kOutOfReach, kSuspect };

@@ -14,7 +14,7 @@ Task<> ReadWatch::Run() {
   while (true) {
     co_await Sleep(kTestInterval);
     overdue_at_ = Now() + kLongestTest;
-    failed_ = !writes_.problem().empty() && co_await FailsNow();
+    failed_ = writes_.failing() && co_await FailsNow();
     overdue_at_ = kNever;
   }
 }

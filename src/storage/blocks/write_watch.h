@@ -15,7 +15,9 @@ class WriteWatch {
   Task<> Run();
   // Takes the outcome of any write. A lack of space is no fault of the disk's.
   void Note(const Result<>& written);
-  // Empty unless a write has lately failed, or one hangs.
+  // Whether a write has lately failed, or one hangs.
+  bool failing() const { return Now() >= overdue_at_ || Now() < failing_until_; }
+  // Says how, for an operator. Otherwise it is empty.
   std::string problem() const;
 
  private:
