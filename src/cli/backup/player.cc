@@ -26,6 +26,7 @@ class Window {
   }
 
   Task<T> TakeOldest() {
+    HARBOR_CHECK(!empty());
     const auto [bytes, future] = running_.front();
     running_.pop_front();
     bytes_ -= bytes;

@@ -189,6 +189,8 @@ Task<> Lander::CommitBatches() {
       bytes += pieces.back().chunk.bytes.size() + sizeof(Piece);
     }
     const Position record = co_await Commit(pieces);
+    // Receipts are matched to pieces by their order, so nothing else may take from the line.
+    HARBOR_CHECK(waiting_.size() >= pieces.size());
     for (Piece& piece : pieces) {
       // A revocation that came meanwhile has not waited for this commit.
       if (hold_.IsOpen(piece.log, piece.grant, waiting_.front().term)) {
