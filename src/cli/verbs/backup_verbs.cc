@@ -67,7 +67,8 @@ class Overview {
     if (!latest_ms_) problem_ = contents.WhyNotRestorable();
   }
 
-  // Why it cannot be restored, or empty.
+  bool restorable() const { return latest_ms_.has_value(); }
+  // Why it is not.
   const std::string& problem() const { return problem_; }
 
   Json AsJson() const {
@@ -211,7 +212,7 @@ class BackupRun : public BackupVerb {
       fmt::print("Stored {}.\n", BytesText(progress().bytes));
       overview.Print();
     }
-    return options.logs || overview.problem().empty() ? kExitSuccess : kExitFailure;
+    return options.logs || overview.restorable() ? kExitSuccess : kExitFailure;
   }
 
  private:
@@ -260,7 +261,7 @@ class BackupVerify : public BackupVerb {
     const LogRange range = RangeAmong(asked, contents.source.value().logs);
     std::set<std::string> problems = Watch(VerifyBackup(*store, contents, range, progress()));
     const Overview overview(contents);
-    if (!overview.problem().empty()) problems.insert(overview.problem());
+    if (!overview.restorable()) problems.insert(overview.problem());
     if (json()) {
       Json report = overview.AsJson();
       report["checked_bytes"] = progress().bytes;
