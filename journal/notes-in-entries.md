@@ -29,7 +29,8 @@ The price is that an application's repeat of a lost payment is now listed as a c
 | Notes for every write command | A worker that polls an empty queue would fill the log, and keep its queue from being restored. |
 | Notes always, but not for pops and conditional writes | Chosen. Such a `DEL` or `SADD` now costs a small entry, as `SET` of the same value always did. That cost was not timed. |
 
-A test of memory sends `DEL` with one missing key a million times. Its notes made entries of 30 MB, and took a node of 256 MiB to 263. An adjacent repeat now adds none, but a million different keys still make such an entry.
+A test of memory sends `DEL` with one missing key a million times. Its notes made entries of 30 MB, and took a node of 256 MiB to 263. Skipping adjacent repeats left that for different keys.
+Now a `DEL` leaves one note for its whole slot once it has left 256 KiB of them. A restore or replay then passes over every key of that slot, and lists them. A digest for each key would be nearly exact, but the entry would still grow with the command; it was not built.
 
 A client's `WATCH` ignores notes, as Redis ignores those commands. Exports leave them out.
 

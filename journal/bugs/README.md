@@ -13,7 +13,6 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [Disks with no room for the smallest merge stayed full (partly open)](disks-too-full-for-any-merge.md)
 - [A full standby took no deletes, and trims what a consistent promotion needs (partly open)](full-standby-cannot-free-itself.md)
 - [Large values take a node past a small `storage.memory` (open)](large-values-pass-a-small-memory.md)
-- [A DEL of a million missing keys takes a node past its memory (open)](notes-of-a-huge-del.md)
 - [On one saturated disk, overload lags by seconds and can shun nodes (open)](overload-on-one-saturated-disk.md)
 - [A 3x standby's last node withholds the last confirmed key (open)](last-confirmed-key-is-withheld.md)
 - [A library can send a watched transaction where nothing is watched (no fix exists)](library-sends-a-watched-transaction-elsewhere.md)
@@ -520,3 +519,8 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A time just before a plain promotion was no moment](past-time-before-a-promotion-is-torn.md)
 - [Five verbs exited with 1 for a missing `--yes`](missing-yes-exits-with-1.md)
 - [`link --heal` said nothing of a link that was not running](link-heals-without-its-process.md)
+- [A DEL of a million missing keys took a node past its memory](notes-of-a-huge-del.md)
+- [A replay expired keys by a date that had jumped](replay-expires-keys-by-a-jumped-date.md)
+- [A replayed key kept the deadline of a write that was left out](replay-keeps-a-borrowed-deadline.md)
+- [A replay undid half of the new primary's SMOVE](replay-undoes-half-of-an-smove.md)
+- [A backup of logs that had stopped far apart succeeded](backup-of-logs-that-stopped-far-apart.md)

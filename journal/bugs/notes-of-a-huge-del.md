@@ -1,4 +1,4 @@
-# A DEL of a million missing keys takes a node past its memory (open)
+# A DEL of a million missing keys took a node past its memory
 
 **Found by** the CI, after writes that change nothing began to leave [notes](../notes-in-entries.md).
 
@@ -6,6 +6,8 @@
 
 **Cause** Each missing key leaves a note, so each command makes an entry of 30 MB. [Large writes pass a small memory](large-values-pass-a-small-memory.md).
 
-**Fix** None yet. Only a key that repeats the one before it is skipped. That is just what the older test sends, so that test's pass says little. Two keys in turn still make such an entry.
+**Fix** A command's notes stop at 256 KiB, and [one note for the slot](../notes-in-entries.md#writes-that-change-nothing) stands for the rest.
 
-**Test** `test_a_crowd_with_the_most_arguments_stays_within_memory_and_lets_others_by` with different keys is an expected failure.
+**Test** `test_a_crowd_with_the_most_arguments_stays_within_memory_and_lets_others_by` with different keys, which was an expected failure. `Replays.UndoNoNewerWriteThatNotedOnlyItsSlot` and `Restores.NeverUndoARacingWriteThatChangesNothing` check the note.
+
+**Wrong guesses** That it would do to skip a key that repeats the one before it. That was just what the older test sent.

@@ -8,7 +8,8 @@ void AppendFiltered(Bytes& out, BytesView entries, const Filter& filter) {
   while (auto entry = TakeEntry(entries)) {
     kept.clear();
     while (const auto effect = TakeEffect(entry->effects)) {
-      if (filter.Keeps(effect->key)) AppendEffect(kept, *effect);
+      if (effect->kind == EffectKind::kNoteSlot || filter.Keeps(effect->key))
+        AppendEffect(kept, *effect);
     }
     AppendEntry(out, entry->time_ms, kept);
   }

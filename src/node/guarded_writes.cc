@@ -5,6 +5,7 @@
 
 #include "log/collections/reapply.h"
 #include "log/owner/past_entries.h"
+#include "log/state/slot_note.h"
 #include "log/state/watch_table.h"
 
 namespace harbor {
@@ -108,6 +109,12 @@ class WriteJob final : public JobOnGuards {
 void NoteChanges(std::span<const RunPtr> runs, Guards& guards) {
   for (const RunPtr& run : runs) {
     ForEachEffect(run->entries, [&guards](const Effect& effect) {
+      if (const std::optional<uint16_t> slot = NotedSlot(effect)) {
+        for (auto& [key, guard] : guards) {
+          if (SlotOf(key) == *slot) guard.outcome = Outcome::kChanged;
+        }
+        return;
+      }
       const auto found = ShowsWrite(effect.kind) ? guards.find(effect.key) : guards.end();
       if (found != guards.end()) found->second.outcome = Outcome::kChanged;
     });
@@ -147,9 +154,9 @@ void PutBack(const HeldPart& held, Transaction& data) {
   if (!deadline.never()) data.SetExpiry(part.key, deadline);
 }
 
-void MakeAgain(const MarkedWrite& write, Transaction& data) {
+void MakeAgain(const MarkedWrite& write, Dating dating, Transaction& data) {
   data.AddNote({.kind = EffectKind::kNoteReplay, .key = write.effects[0].key, .value = write.mark});
-  Reapply(data, write.effects);
+  Reapply(data, write.effects, dating);
 }
 
 }  // namespace
@@ -169,7 +176,8 @@ Task<WriteOutcomes> AnswerReplayWrites(OpenLog& open_log, ReplayWrites request) 
   for (MarkedWrite& write : request.writes) {
     std::vector<Bytes> keys = KeysOf(write.effects);
     if (keys.empty()) Fail(Fault::kInvalid, "a write has no effects");
-    writes.push_back({std::move(keys), std::bind_front(MakeAgain, std::move(write))});
+    writes.push_back(
+        {std::move(keys), std::bind_front(MakeAgain, std::move(write), request.dating)});
   }
   return WriteUnlessChanged(open_log, request.since, std::move(writes));
 }

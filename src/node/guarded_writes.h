@@ -7,7 +7,7 @@
 // written any of its keys, even to no effect. So a call that is repeated or delayed makes no write
 // twice.
 
-#include "log/collections/exported_effect.h"
+#include "log/collections/reapply.h"
 #include "node/key_reads.h"
 
 namespace harbor {
@@ -51,7 +51,8 @@ struct ReplayWrites {
   LogId log{};
   LogPoint since;
   std::vector<MarkedWrite> writes;
-  HARBOR_FIELDS(log, since, writes);
+  Dating dating;  // Of the fork.
+  HARBOR_FIELDS(log, since, writes, dating);
 };
 
 // These throw kNotFound, with nothing done, unless the log has `since` and keeps the entries after

@@ -5,6 +5,7 @@
 #include "core/base/checksum.h"
 #include "log/format/held_keys.h"
 #include "log/owner/past_entries.h"
+#include "log/state/slot_note.h"
 
 namespace harbor {
 namespace {
@@ -45,7 +46,10 @@ class ChangeScan {
     bool is_outside = false;
     while (const auto effect = TakeEffect(entry.effects)) {
       if (!ShowsWrite(effect->kind)) continue;
-      if (!request_.filter.Keeps(effect->key)) {
+      if (const std::optional<uint16_t> slot = NotedSlot(*effect)) {
+        found_.noted_slots.insert(*slot);
+        is_inside |= !sums.empty();
+      } else if (!request_.filter.Keeps(effect->key)) {
         is_outside = true;
       } else if (sums.empty()) {
         is_inside = true;

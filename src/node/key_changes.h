@@ -2,6 +2,8 @@
 
 // Which keys a log's entries write, whether they are retained or only history has them.
 
+#include <set>
+
 #include "log/owner/open_log.h"
 
 namespace harbor {
@@ -17,10 +19,11 @@ struct KeyChanges {
   std::vector<Bytes> keys;  // In order, and each once.
   // How many entries changed a key that was asked for together with one that the filter drops.
   uint64_t straddling = 0;
-  std::vector<Bytes> entries;  // Whole, if they were asked for.
-  LogPoint through;            // The last entry that was looked at.
-  bool is_last = false;        // It is the span's last.
-  HARBOR_FIELDS(keys, straddling, entries, through, is_last);
+  std::vector<Bytes> entries;      // Whole, if they were asked for.
+  LogPoint through;                // The last entry that was looked at.
+  bool is_last = false;            // It is the span's last.
+  std::set<uint16_t> noted_slots;  // Any of their keys may have been written, to no effect.
+  HARBOR_FIELDS(keys, straddling, entries, through, is_last, noted_slots);
 };
 
 // Looks at the next few MiB of a span. kNotFound if the log never had its start or no longer keeps

@@ -133,6 +133,4 @@ def test_a_crowd_with_the_most_arguments_stays_within_memory_and_lets_others_by(
             time.sleep(0.02)
     assert {one.result() for one in deletes} == {(0, "PONG")}
     assert most_ahead < 8
-    if keys > 1 and peak_mib(owner) >= 256:
-        pytest.xfail("journal/bugs/notes-of-a-huge-del.md")
     assert peak_mib(owner) < 256

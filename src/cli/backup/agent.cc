@@ -211,6 +211,11 @@ Task<> FollowUntilFailure(Site& site, ObjectStore& store, BackupOptions options,
 Task<BackupContents> BackUp(Site& site, ObjectStore& store, BackupOptions options,
                             Transfer& progress) {
   BackupContents contents = co_await RunAgent(site, store, options, progress);
+  if (!options.logs && contents.StandsStill() && !contents.HasStopped()) {
+    Fail(Fault::kUnavailable,
+         "everything is stored, but the logs have stopped far apart, so a restore has the newest "
+         "writes only with --ends");
+  }
   if (!options.logs || !LacksOnlyEntries(contents)) co_return contents;
   // The last of several agents to finish brings all logs to one moment.
   options.logs.reset();

@@ -92,11 +92,14 @@ std::optional<DateSpan> BackupContents::Ends() const {
   return ends;
 }
 
+bool BackupContents::StandsStill() const {
+  const auto is_still = [this](LogId log) { return Furthest(log)->is_still; };
+  return Ends() && std::ranges::all_of(std::views::keys(chains), is_still);
+}
+
 bool BackupContents::HasStopped() const {
   const std::optional<DateSpan> ends = Ends();
-  const auto is_still = [this](LogId log) { return Furthest(log)->is_still; };
-  return ends && ends->through_ms - ends->from_ms <= kTogetherMs &&
-         std::ranges::all_of(std::views::keys(chains), is_still);
+  return ends && ends->through_ms - ends->from_ms <= kTogetherMs && StandsStill();
 }
 
 const Chain* BackupContents::Furthest(LogId log) const {

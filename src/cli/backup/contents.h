@@ -25,6 +25,8 @@ struct BackupContents {
   std::optional<DateSpan> Ends() const;
   // Whether all logs stopped there together, as when the site lost its source.
   bool HasStopped() const;
+  // Likewise, however far apart they ended.
+  bool StandsStill() const;
   // The whole one that reaches the latest date, or null.
   const Chain* Furthest(LogId log) const;
 };

@@ -46,7 +46,7 @@ struct Step {
   bool deletes = false;  // It may then make the key anew.
 };
 
-void Prolong(std::span<Step> steps, std::vector<std::vector<size_t>>& borrowers) {
+void Prolong(std::span<Step> steps, std::vector<std::vector<BorrowedDeadline>>& borrowers) {
   for (size_t i = 1; i < steps.size(); ++i) {
     if (!steps[i].ends_ms) steps[i].ends_ms = steps[i - 1].ends_ms;
   }
@@ -55,8 +55,8 @@ void Prolong(std::span<Step> steps, std::vector<std::vector<size_t>>& borrowers)
     const Step& next = steps[i];
     if (!step.ends_ms || next.deletes || next.ends_ms <= step.ends_ms) continue;
     if (!next.amends() && next.date_ms >= step.ends_ms) continue;
+    borrowers[next.write].push_back({step.write, step.effects.front()->key, *step.ends_ms});
     step.ends_ms = next.ends_ms;
-    borrowers[next.write].push_back(step.write);
   }
   for (const Step& step : steps) {
     step.Save();
@@ -65,8 +65,21 @@ void Prolong(std::span<Step> steps, std::vector<std::vector<size_t>>& borrowers)
 
 }  // namespace
 
-std::vector<std::vector<size_t>> ProlongDeadlines(std::span<LostWrite> writes,
-                                                  int64_t ahead_of_date_ms) {
+void DateByFork(std::span<LostWrite> writes, Dating fork) {
+  for (LostWrite& write : writes) {
+    const Dating own = std::exchange(write.dating, fork).value_or(fork);
+    int64_t shift_ms = own.ahead_of_date_ms - fork.ahead_of_date_ms;
+    // Across an outage the date rightly gains on the log's time.
+    if (own.gaps != fork.gaps) shift_ms = std::max<int64_t>(shift_ms, 0);
+    for (ExportedEffect& effect : write.effects) {
+      if (effect.date_ms == 0 || !TraitsOf(effect.kind).Has(KindTraits::kDeadline)) continue;
+      effect.date_ms = std::max(effect.date_ms + shift_ms, kLongAgo);
+    }
+  }
+}
+
+std::vector<std::vector<BorrowedDeadline>> ProlongDeadlines(std::span<LostWrite> writes,
+                                                            int64_t ahead_of_date_ms) {
   std::unordered_map<BytesView, std::vector<Step>> keys;
   for (size_t i = 0; i < writes.size(); ++i) {
     LostWrite& write = writes[i];
@@ -82,7 +95,7 @@ std::vector<std::vector<size_t>> ProlongDeadlines(std::span<LostWrite> writes,
       steps.back().Add(effect, write.is_rows);
     }
   }
-  std::vector<std::vector<size_t>> borrowers(writes.size());
+  std::vector<std::vector<BorrowedDeadline>> borrowers(writes.size());
   for (auto& [key, steps] : keys) {
     Prolong(steps, borrowers);
   }

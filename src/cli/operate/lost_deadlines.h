@@ -8,10 +8,19 @@
 
 namespace harbor {
 
+// Restates each deadline by the date of the fork, from which the old primary's may have stepped.
+void DateByFork(std::span<LostWrite> writes, Dating fork);
+
+// A write gives a key the deadline of a later one, and so is wrong without that.
+struct BorrowedDeadline {
+  size_t write = 0;
+  Bytes key;
+  WallMs own_ends_ms = 0;
+};
+
 // Gives each write's keys the latest deadlines that they went on to have, and sets `ends_ms`.
-// Yields, for each write, the earlier ones that got a deadline from it, and so are wrong without
-// it.
-std::vector<std::vector<size_t>> ProlongDeadlines(std::span<LostWrite> writes,
-                                                  int64_t ahead_of_date_ms);
+// Yields, for each write, what earlier ones have borrowed from it.
+std::vector<std::vector<BorrowedDeadline>> ProlongDeadlines(std::span<LostWrite> writes,
+                                                            int64_t ahead_of_date_ms);
 
 }  // namespace harbor

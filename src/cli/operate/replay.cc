@@ -13,6 +13,7 @@
 #include "core/base/slots.h"
 #include "core/base/varint.h"
 #include "log/format/held_keys.h"
+#include "log/state/slot_note.h"
 
 namespace harbor {
 namespace {
@@ -89,7 +90,7 @@ class LogReplay {
       WithholdConflicts();
       BlockDependents();
       std::vector<size_t> sent;
-      ReplayWrites request;
+      ReplayWrites request{.dating = dating_};
       for (size_t i = next, bytes = 0;
            i < writes_.size() && sent.size() < kWritesPerCall && bytes < kMiB; ++i) {
         if (writes_[i].fate != Fate::kPlanned) continue;
@@ -106,13 +107,41 @@ class LogReplay {
       }
       count(std::ranges::count(reply.outcomes, Outcome::kWritten));
     }
+    co_await ReturnDeadlines();
   }
 
  private:
   struct KeyWrites {
     std::vector<size_t> writes;  // Indexes, in order, less the last ones once none is planned.
     bool has_rows = false;
+    bool is_taken = false;  // Something other than a lost write has written it since the fork.
   };
+
+  // A write can turn out to be withheld after those that borrowed from it were made. An entry of
+  // this step has no lost write's mark, so it takes its key, and is made only once.
+  Task<> ReturnDeadlines() {
+    std::deque<BorrowedDeadline> due;
+    for (size_t i = 0; i < writes_.size(); ++i) {
+      for (const BorrowedDeadline& borrowed : borrowers_[i]) {
+        if (writes_[i].is_withheld() && writes_[borrowed.write].is_there()) due.push_back(borrowed);
+      }
+    }
+    while (!due.empty()) {
+      co_await feed_->CatchUp();
+      std::erase_if(due, [this](const auto& borrowed) { return keys_.at(borrowed.key).is_taken; });
+      if (due.empty()) break;
+      ReplayWrites request{.dating = dating_};
+      for (size_t i = 0, bytes = 0; i < std::min(due.size(), kWritesPerCall) && bytes < kMiB; ++i) {
+        const auto& [write, key, ends_ms] = due[i];
+        const ExportedEffect effect{
+            .kind = EffectKind::kPutExpiry, .key = key, .date_ms = ends_ms, .ends_ms = ends_ms};
+        request.writes.push_back({{effect}});
+        bytes += key.size();
+      }
+      const WriteOutcomes reply = co_await feed_->Write(std::move(request));
+      due.erase(due.begin(), due.begin() + std::ssize(reply.outcomes));
+    }
+  }
 
   // Yields the keys whose state at the fork, and whose writes since, the primary has.
   Task<std::optional<Filter>> ReadSinceFork() {
@@ -120,7 +149,10 @@ class LogReplay {
     const LogDescription now = co_await primary_.CallOwner(DescribeLog{log_.id});
     const std::optional<Filter> held = KeysHeldAt(log_.fork->position, now.origin, now.widening);
     if (!held) co_return std::nullopt;
-    borrowers_ = ProlongDeadlines(writes_, -now.history.DatesAt(log_.fork->position, 0).Date());
+    const LogTime at_fork = now.history.DatesAt(log_.fork->position, 0);
+    dating_ = Dating::Of(at_fork);
+    DateByFork(writes_, dating_);
+    borrowers_ = ProlongDeadlines(writes_, -at_fork.Date());
     ListChanges request{log_.id, {*log_.fork}, *held};
     for (const auto& [key, writes] : keys_) {
       request.key_sums.push_back(Crc32c(key));
@@ -150,12 +182,12 @@ class LogReplay {
     while (!newly_withheld_.empty()) {
       const size_t index = newly_withheld_.back();
       newly_withheld_.pop_back();
-      for (const size_t borrower : borrowers_[index]) {
-        Withhold(borrower, Fate::kBlocked);
+      for (const BorrowedDeadline& borrowed : borrowers_[index]) {
+        Withhold(borrowed.write, Fate::kBlocked);
       }
       for (const ExportedEffect& effect : writes_[index].effects) {
         // A key has rows if its entries do not tell all, so neither is right without the other.
-        auto& [writes, has_rows] = keys_.at(effect.key);
+        auto& [writes, has_rows, is_taken] = keys_.at(effect.key);
         for (; !writes.empty() && (has_rows || writes.back() >= index); writes.pop_back()) {
           Withhold(writes.back(), Fate::kBlocked);
         }
@@ -180,10 +212,19 @@ class LogReplay {
         if (!writes_[own->second].is_there()) writes_[own->second].fate = Fate::kPresent;
         return;
       }
-      const auto key = keys_.find(effect->key);
-      if (key == keys_.end() || !(is_clients || IsNote(effect->kind))) continue;
-      std::ranges::copy(std::exchange(key->second.writes, {}), std::back_inserter(conflicting_));
+      if (const std::optional<uint16_t> slot = NotedSlot(*effect)) {
+        for (auto& [key, of_key] : keys_) {
+          if (SlotOf(key) == *slot) NoteTaken(of_key);
+        }
+      } else if (const auto key = keys_.find(effect->key); key != keys_.end()) {
+        if (is_clients || IsNote(effect->kind)) NoteTaken(key->second);
+      }
     }
+  }
+
+  void NoteTaken(KeyWrites& key) {
+    key.is_taken = true;
+    std::ranges::copy(std::exchange(key.writes, {}), std::back_inserter(conflicting_));
   }
 
   Site& primary_;
@@ -193,9 +234,10 @@ class LogReplay {
   std::unordered_map<Bytes, size_t, BytesHash, std::equal_to<>> by_mark_;
   // These two are by write.
   std::vector<Bytes> marks_;
-  std::vector<std::vector<size_t>> borrowers_;  // As ProlongDeadlines yields them.
+  std::vector<std::vector<BorrowedDeadline>> borrowers_;  // As ProlongDeadlines yields them.
   std::vector<size_t> conflicting_;
   std::vector<size_t> newly_withheld_;
+  Dating dating_;
   std::optional<ChangeFeed> feed_;
 };
 

@@ -8,9 +8,10 @@
 //    nothing else has written those keys since the fork.
 // 3. Its entry carries its mark, and no other entry does. Only that shows a later run that it is
 //    there, since a client's write may have the same effects.
+// 4. When a run ends, no key has the deadline of a withheld write, unless a client has written it.
 
 #include "cli/operate/site.h"
-#include "log/collections/exported_effect.h"
+#include "log/collections/reapply.h"
 
 namespace harbor {
 
@@ -35,6 +36,7 @@ struct LostWrite {
   // In the log that had it. For rows, they are those of its end.
   Position position = 0;
   WallMs time_ms = 0;
+  std::optional<Dating> dating;  // Of its deadlines. If none is known, the fork's serves.
 
   bool is_there() const { return fate == Fate::kApplied || fate == Fate::kPresent; }
   bool is_withheld() const { return fate >= Fate::kUncertain; }

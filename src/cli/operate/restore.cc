@@ -6,6 +6,7 @@
 #include "cli/operate/change_feed.h"
 #include "cli/operate/frozen_branch.h"
 #include "cli/operate/key_source.h"
+#include "core/base/slots.h"
 #include "log/format/held_keys.h"
 
 namespace harbor {
@@ -182,6 +183,9 @@ class LogRestore {
       const size_t index = IndexOf(key);
       if (index < keys_.size() && keys_[index] == key) changed_[index] = true;
     }
+    for (size_t i = 0; !page.noted_slots.empty() && i < keys_.size(); ++i) {
+      if (page.noted_slots.contains(SlotOf(keys_[i]))) changed_[i] = true;
+    }
   }
 
   Task<> WriteFirstParts(std::vector<HeldPart> parts) {
@@ -210,7 +214,8 @@ class LogRestore {
   Task<bool> WriteLaterParts(Bytes key, LogPoint after) {
     bool has_changed = false;
     const auto take = [&](const KeyChanges& page) {
-      has_changed |= std::ranges::binary_search(page.keys, key);
+      has_changed |=
+          std::ranges::binary_search(page.keys, key) || page.noted_slots.contains(SlotOf(key));
     };
     for (bool is_last = false; !is_last;) {
       RestoreParts request;

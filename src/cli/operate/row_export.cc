@@ -2,6 +2,7 @@
 
 #include <unordered_set>
 
+#include "log/state/slot_note.h"
 #include "node/row_listing.h"
 
 namespace harbor {
@@ -44,7 +45,7 @@ class WrittenRows {
   }
   // By the user's key, since to apply one of its rows may undo a write to another.
   bool SurelyLacksKey(BytesView key) const {
-    return complete_ && !gave_up_ && !keys_.contains(key);
+    return complete_ && !gave_up_ && !keys_.contains(key) && !slots_.contains(SlotOf(key));
   }
 
  private:
@@ -52,6 +53,7 @@ class WrittenRows {
 
   void Note(const Effect& effect) {
     if (!ShowsWrite(effect.kind)) return;
+    if (const auto slot = NotedSlot(effect)) return void(slots_.insert(*slot));
     Insert(keys_, effect.key);
     if (IsPatch(effect.kind) || IsNote(effect.kind)) return;
     change_.Assign(effect);
@@ -70,6 +72,7 @@ class WrittenRows {
   bool gave_up_ = false;
   Keys rows_;
   Keys keys_;
+  std::set<uint16_t> slots_;
   Keys cleared_;  // The prefixes of hashes that lost all their fields.
   size_t bytes_ = 0;
   RowChange change_;
@@ -189,6 +192,10 @@ Task<std::set<Bytes>> UnwrittenSinceFork(Site& primary, LogId log, Fork fork,
     if (!read.ok() || read->entries.empty()) co_return {};
     for (BytesView rest = read->entries; const auto entry = TakeEntry(rest); ++next) {
       ForEachEffect(entry->encoded, [&row_keys](const Effect& effect) {
+        if (const std::optional<uint16_t> slot = NotedSlot(effect)) {
+          std::erase_if(row_keys, [&](BytesView row) { return SlotOf(row.substr(1)) == *slot; });
+          return;
+        }
         row_keys.erase(RowKey(RowKind::kString, effect.key));
         row_keys.erase(RowKey(RowKind::kHash, effect.key));
       });

@@ -32,7 +32,12 @@ bool IsTorn(const std::string& line) {
 nlohmann::ordered_json LineOf(LogId log, Position position, const Entry& entry,
                               const History& terms) {
   nlohmann::ordered_json line{{"log", Raw(log)}};
-  line.update(EntryToJson(position, entry, terms.DatesAt(position, entry.time_ms)));
+  const LogTime time = terms.DatesAt(position, entry.time_ms);
+  line.update(EntryToJson(position, entry, time));
+  const auto expires = [](const auto& effect) { return effect.contains("expires_ms"); };
+  if (terms.At(position) != nullptr && std::ranges::any_of(line.at("effects"), expires)) {
+    line["dating"] = {time.ahead_of_date_ms, time.gaps.count()};
+  }
   return line;
 }
 

@@ -29,6 +29,12 @@ struct LinesOfLog {
     write.is_rows = is_row;
     write.position = position;
     write.time_ms = time_ms;
+    if (line.contains("dating")) {
+      const auto [ahead_ms, gaps] = line.at("dating").get<std::pair<int64_t, uint32_t>>();
+      if (ahead_ms < INT64_MIN / 8 || ahead_ms > INT64_MAX / 8)
+        Fail(Fault::kInvalid, "its dating is bad");
+      write.dating = Dating{ahead_ms, gaps};
+    }
     write.lines.push_back(number);
     std::ranges::move(effects, std::back_inserter(write.effects));
     if (!line.value("certain", true)) {

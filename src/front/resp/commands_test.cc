@@ -58,7 +58,8 @@ TEST_F(CommandsTest, AWriteThatFindsItsKeyAlreadySoIsLoggedButBreaksNoWatch) {
   for (const char* request :
        {"DEL b", "GETDEL b", "SET b x PXAT 1", "HDEL b f", "SREM {b}s x", "SADD {b}s m",
         "ZADD {b}z 1 m", "ZREM {b}z x", "PERSIST {b}s", "GETEX {b}t PERSIST", "LREM b 0 x",
-        "LTRIM b 1 0", "XDEL b 1-1", "SUNIONSTORE b {b}none", "ZUNIONSTORE b 1 {b}none"}) {
+        "LTRIM b 1 0", "XDEL b 1-1", "SUNIONSTORE b {b}none", "ZUNIONSTORE b 1 {b}none",
+        "SMOVE {b}s {b}s m"}) {
     EXPECT_EQ(entries_of(request), 1) << request;
   }
   for (const char* request : {"LPOP b", "SPOP b", "SET {b}t y NX", "EXPIRE b 1"}) {

@@ -2,6 +2,7 @@
 
 #include "front/resp/values.h"
 #include "log/collections/collection.h"
+#include "log/state/slot_note.h"
 
 namespace harbor::resp {
 namespace {
@@ -10,12 +11,17 @@ using Key = Transaction::Key;
 using enum Transaction::Type;
 
 void Del(const Call& call) {
-  // A repeat would only add a note to the entry, which names that key already.
-  std::optional<BytesView> last;
+  // Past this, one note stands for all its missing keys, so that they cannot make a large entry.
+  constexpr size_t kMostNoteBytes = 256 * kKiB;
+  size_t note_bytes = 0;
   const auto deletes = [&](BytesView key) {
-    return std::exchange(last, key) != key && call.Delete(key);
+    const bool existed = note_bytes < kMostNoteBytes ? call.Delete(key) : call.data.Delete(key);
+    if (!existed) note_bytes += key.size() + 2;
+    return existed;
   };
-  call.reply.Integer(std::ranges::count_if(call.args.subspan(1), deletes));
+  const int64_t deleted = std::ranges::count_if(call.args.subspan(1), deletes);
+  if (note_bytes >= kMostNoteBytes) NoteWholeSlot(call.data, SlotOf(call.args[1]));
+  call.reply.Integer(deleted);
 }
 
 void Exists(const Call& call) {

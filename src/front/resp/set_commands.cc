@@ -31,9 +31,12 @@ void SMove(const Call& call) {
   if (!source.exists()) return call.reply.Integer(0);
   auto target = Open<MemberSet>(call, call.args[2]);
   const BytesView member = call.args[3];
-  if (source.key() == target.key()) return call.reply.Integer(source.Has(member));
-  const bool moved = source.Remove(member);
-  if (moved) target.Add(member);
+  const bool is_one_set = source.key() == target.key();
+  const bool moved = is_one_set ? source.Has(member) : source.Remove(member);
+  if (moved && (is_one_set || !target.Add(member))) {
+    call.data.AddNote({EffectKind::kNoteWrite, call.args[2]});
+  }
+  if (is_one_set) return call.reply.Integer(moved);
   source.Save();
   target.Save();
   call.reply.Integer(moved);

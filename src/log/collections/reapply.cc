@@ -30,12 +30,6 @@ KeyType OwnerOf(EffectKind kind) {
   return type;
 }
 
-Deadline DeadlineOf(const LogTime& time, WallMs date_ms) {
-  if (date_ms == 0) return {};
-  time.RequireSureOfDate(date_ms);
-  return time.At(std::max(date_ms + time.ahead_of_date_ms, time.now_ms));
-}
-
 // A list whose elements are named by their places, as effects name them.
 class PlacedList : public Collection {
  public:
@@ -147,7 +141,7 @@ void Change(SortedSet& set, const ExportedEffect& effect, Transaction& /*data*/)
 
 class Reapplier {
  public:
-  explicit Reapplier(Transaction& data) : data_(data) {}
+  Reapplier(Transaction& data, Dating dating) : data_(data), dating_(dating) {}
 
   void Run(Effects effects) {
     while (!effects.empty()) {
@@ -158,7 +152,7 @@ class Reapplier {
              OwnerOf(effects[count].kind) == type) {
         ++count;
       }
-      if (DeadlineOf(data_.time(), first.ends_ms).IsReachedBy(data_.time().now_ms)) {
+      if (DeadlineOf(first.ends_ms).IsReachedBy(data_.time().now_ms)) {
         data_.Delete(first.key);
       } else {
         type == KeyType::kNone ? ChangeKey(first) : ChangeMembers(type, effects.first(count));
@@ -173,15 +167,23 @@ class Reapplier {
   }
 
  private:
+  // One that has passed is the present time.
+  Deadline DeadlineOf(WallMs date_ms) const {
+    if (date_ms == 0) return {};
+    const LogTime& time = data_.time();
+    const Deadline deadline{std::max<WallMs>(date_ms + dating_.ahead_of_date_ms, 1), dating_.gaps};
+    return time.Judge(deadline) == LogTime::Fate::kExpired ? time.At(time.now_ms) : deadline;
+  }
+
   void ChangeKey(const ExportedEffect& effect) {
     const BytesView key = effect.key;
-    const Deadline deadline = DeadlineOf(data_.time(), effect.date_ms);
+    const Deadline deadline = DeadlineOf(effect.date_ms);
     if (effect.IsHeader()) headers_[key] = &effect;
     if (effect.kind == kPutString) return data_.SetString(key, effect.value, deadline);
     Transaction::Key found = data_.Get(key);
     const bool is_string = found.type == KeyType::kString;
     if (IsPatch(effect.kind)) {
-      Require(is_string);
+      Require(is_string || (effect.kind == kPutExpiry && found.type != KeyType::kNone));
       found.deadline = deadline;
       if (effect.kind == kPutExpiry) return void(data_.SetExpiry(key, deadline));
       data_.SetRange(key, std::move(found), effect.place, effect.value);
@@ -238,19 +240,20 @@ class Reapplier {
                         std::min(stream.state().last_deleted, header.id));
       stream.Save();
     }
-    data_.SetExpiry(header.key, DeadlineOf(data_.time(), header.date_ms));
+    data_.SetExpiry(header.key, DeadlineOf(header.date_ms));
   }
 
   Transaction& data_;
+  const Dating dating_;
   // The last effect on each key's header. It is null while one is needed and has not come.
   std::map<BytesView, const ExportedEffect*> headers_;
 };
 
 }  // namespace
 
-void Reapply(Transaction& data, const ExportedEffects& effects) try {
+void Reapply(Transaction& data, const ExportedEffects& effects, Dating dating) try {
   Require(std::ranges::all_of(effects, [](const auto& effect) { return IsKnown(effect.kind); }));
-  Reapplier(data).Run(effects);
+  Reapplier(data, dating).Run(effects);
   data.CheckEntry();
 } catch (const Error& error) {
   // It is too large for one entry, or the cluster's level lacks its type.

@@ -100,6 +100,7 @@ enum class EffectKind : uint8_t {
   // These are *notes*, which change no row. They are evidence for restores and replays.
   kNoteWrite = 41,   // A client's write found the key as it would have left it.
   kNoteReplay = 42,  // The entry is the replay of the lost write that the value names.
+  kNoteSlot = 43,    // As kNoteWrite, for any keys of the slot that the value names. It has no key.
 };
 
 enum class RowOp : uint8_t { kPut, kDelete, kDeletePrefix, kPatch, kNone };
@@ -201,6 +202,7 @@ constexpr auto MakeKindTable() {
 
       T{kNoteWrite, "", "", kBookkeeping, kNone, {}},
       T{kNoteReplay, "", "", kValue | kBookkeeping, kNone, {}},
+      T{kNoteSlot, "", "", kValue | kBookkeeping, kNone, {}},
   };
 }
 

@@ -1,5 +1,7 @@
 #include "log/state/watch_table.h"
 
+#include "log/state/slot_note.h"
+
 namespace harbor {
 
 std::shared_ptr<KeyWatch> WatchTable::Watch(BytesView key, Deadline deadline) {
@@ -20,6 +22,12 @@ bool WatchTable::Changed(const KeyWatch& watch) const {
 void WatchTable::NoteEffects(BytesView effects) {
   if (changes_.empty()) return;
   while (const auto effect = TakeEffect(effects)) {
+    if (const std::optional<uint16_t> slot = NotedSlot(*effect)) {
+      for (const auto& [key, watched] : changes_) {
+        if (const auto counts = watched.lock(); counts && SlotOf(key) == *slot) ++counts->notes;
+      }
+      continue;
+    }
     const auto found = changes_.find(effect->key);
     if (found == changes_.end()) continue;
     if (const auto counts = found->second.lock()) {

@@ -165,6 +165,15 @@ TEST(TakingBackups, ARunWaitsForALogThatLags) {
   EXPECT_TRUE(run.Attempt(ended.Get()).ok());
 }
 
+TEST(TakingBackups, ARunFailsIfTheLogsHaveStoppedFarApart) {
+  Backups run(WithoutLanding());
+  run.Must(run.BackUp());
+  HoldBackOneLog(run);
+  run.RunFor(70s);
+  run.world().fabric().Cut("primary", "dr");
+  EXPECT_TRUE(FailedWith(run.Attempt(run.BackUp()), Fault::kUnavailable, "--ends"));
+}
+
 TEST(TakingBackups, ATimeThatAPromotionLeftOneLogWithoutIsRefusedHereAndInHistory) {
   Backups run(WithoutLanding());
   run.Must(run.BackUp());

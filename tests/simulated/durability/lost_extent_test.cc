@@ -62,6 +62,34 @@ TEST(LostExtent, ALogGoesBackToBeforeEntriesThatNoTableHolds) {
   scenario.Finish();
 }
 
+// Every wait needs a watermark that covers all that the log held at the call.
+TEST(LostExtent, AWatermarkFromBeforeAStandbysLossConfirmsNoWaitAfterItIsAccepted) {
+  Plan plan = MakePlan(Topology::kPair, {1, 2});
+  plan.options.open_log.extent_bytes = kKiB;
+  plan.options.open_log.store_interval = 1us;
+  plan.options.open_log.retention = 24h;
+  plan.engine.buffer_bytes = kMiB;
+  Scenario scenario(plan);
+  Site& dr = scenario.dr();
+  for (int i = 0; i < 60; ++i) {
+    scenario.AwaitWatermark(scenario.Write());
+    scenario.RunFor(300ms);
+  }
+  const Segment lost = StateOf(scenario, dr).segments.at(2);
+  // Batches and landing streams get through, so only the log's own answers are missing.
+  scenario.intercept = [](const Scenario::Message& message) {
+    return Scenario::Fate{.lost = message.method == "mirror.probe" ||
+                                  message.method == "mirror.check_in"};
+  };
+  dr.ledger(kLog).AllowGoingBack();
+  Lose(dr, lost.extent);
+  ASSERT_LT(*Accept(scenario, dr, kLog, AcceptedLoss::kTail), lost.last);
+  for (const Instant end = Now() + 15s; Now() < end; scenario.RunFor(20ms)) {
+    ASSERT_LT(scenario.Status(dr).last, lost.last);
+    ASSERT_LT(scenario.Watermark().value_or(0), scenario.Status(scenario.primary()).last);
+  }
+}
+
 TEST(LostExtent, ALandingStreamGoesOnWithoutIt) {
   constexpr LogId kStream{kFirstLandingStream};
   Plan plan = MakePlan(Topology::kPair, {1, 2});

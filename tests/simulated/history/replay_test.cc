@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "log/state/slot_note.h"
 #include "testkit/simulator/command.h"
 #include "testkit/simulator/past_fixture.h"
 
@@ -169,6 +170,14 @@ TEST(Replays, UndoNoNewerWriteThatChangedNothing) {
   EXPECT_EQ(after.Replay(), Fates{kConflict});
 }
 
+TEST(Replays, UndoNoNewerWriteThatNotedOnlyItsSlot) {
+  Aftermath after;
+  after.Lose(Put("session", "1"));
+  after.Lose(R"({"op":"set","key":"","value":"in slot 0"})");
+  after.Do(after.primary(), true, [](Transaction& data) { NoteWholeSlot(data, SlotOf("b")); });
+  EXPECT_EQ(after.Replay(), (Fates{kConflict, kApplied}));
+}
+
 TEST(Replays, DeleteNoKeyByADeadlineThatWasPutOff) {
   Aftermath after;
   after.ForkWithHash();
@@ -183,6 +192,45 @@ TEST(Replays, DeleteNoKeyByADeadlineThatWasPutOff) {
   persist.fate = kPlanned;
   EXPECT_EQ(after.Replay(), Fates(4, kApplied));
   EXPECT_EQ(after.FieldsOfHash(), "ab");
+}
+
+TEST(Replays, ExpireNoKeyEarlyOrLateThoughTheDateHasJumped) {
+  for (const Duration skew : {24h, -24h}) {
+    Aftermath after;
+    after.ForkWithHash();
+    after.Lose(Header(1, WallNow() + 5min / 1ms));
+    Clocks::Skew(after.primary(), skew);
+    Clocks::Skew(after.dr(), skew);
+    after.RunFor(4min);
+    EXPECT_EQ(after.Replay(), Fates{kApplied});
+    EXPECT_EQ(after.FieldsOfHash(), "a");
+    after.RunFor(61s);
+    EXPECT_EQ(after.FieldsOfHash(), "");
+  }
+}
+
+TEST(Replays, ExpireNoKeyEarlyThoughTheOldPrimarysDateWentBackAfterTheFork) {
+  Aftermath after;
+  after.ForkWithHash();
+  after.Lose(Header(1, WallNow() + (10s - 1h) / 1ms)).dating = Dating{1h / 1ms};
+  EXPECT_EQ(after.Replay(), Fates{kApplied});
+  EXPECT_EQ(after.FieldsOfHash(), "a");
+  after.RunFor(11s);
+  EXPECT_EQ(after.FieldsOfHash(), "");
+}
+
+// Only the primary can tell that a write is unfit, and it has made the earlier ones by then.
+TEST(Replays, LeaveNoKeyWithTheDeadlineOfAWriteThatIsLeftOut) {
+  Aftermath after;
+  after.ForkWithHash();
+  after.Lose(Header(1, WallNow() + 10'000));
+  after.Lose(R"({"op":"set","key":"{b}hold","value":"1","expires_ms":5})");
+  after.Lose(Header(1) + R"(,{"op":"set_expiry","key":"{b}hold"},)" +
+             R"({"op":"set_range","key":"{b}text","offset":300,"value":"x"})");
+  EXPECT_EQ(after.Replay(), (Fates{kApplied, kApplied, kUnfit}));
+  EXPECT_EQ(after.Get("hold") + after.FieldsOfHash(), "nila");
+  after.RunFor(11s);
+  EXPECT_EQ(after.FieldsOfHash(), "");
 }
 
 TEST(Replays, FollowAKeyThatIsAmendedExpiresAndIsMadeAnew) {

@@ -2,6 +2,7 @@
 
 #include "cli/operate/frozen_branch.h"
 #include "cli/operate/key_source.h"
+#include "log/state/slot_note.h"
 #include "node/guarded_writes.h"
 #include "testkit/fakes/sample_keys.h"
 #include "testkit/simulator/command.h"
@@ -279,7 +280,7 @@ TEST(Restores, NeverUndoAWriteThatRacesWithTheirOwn) {
   EXPECT_EQ(outcomes.size(), 2);
 }
 
-TEST(Restores, NeverUndoARacingWriteThatChangesNothing) {
+void ExpectNoRacingDeleteUndone(const std::function<void(Transaction&)>& note) {
   Pasts pasts;
   harbor::Site console = Pasts::Console(pasts.primary());
   std::set<WriteOutcomes::Outcome> outcomes;
@@ -291,13 +292,19 @@ TEST(Restores, NeverUndoARacingWriteThatChangesNothing) {
     Scope scope;
     const Future<WriteOutcomes> reply = Start(scope, console.CallOwner(request));
     pasts.RunFor(delay);
-    pasts.Do(pasts.primary(), true, [](Transaction& data) {
-      if (!data.Delete("{b}")) data.AddNote({EffectKind::kNoteWrite, "{b}"});
+    pasts.Do(pasts.primary(), true, [&](Transaction& data) {
+      if (!data.Delete("{b}")) note(data);
     });
     outcomes.insert(pasts.Attempt(reply.Get())->outcomes.at(0));
     ASSERT_FALSE(pasts.Has(pasts.primary(), "{b}")) << delay.count();
   }
   EXPECT_EQ(outcomes.size(), 2);
+}
+
+TEST(Restores, NeverUndoARacingWriteThatChangesNothing) {
+  ExpectNoRacingDeleteUndone(
+      [](Transaction& data) { data.AddNote({EffectKind::kNoteWrite, "{b}"}); });
+  ExpectNoRacingDeleteUndone([](Transaction& data) { NoteWholeSlot(data, SlotOf("b")); });
 }
 
 Task<> ReadAll(harbor::Site& site, Filter filter, std::map<Bytes, KeyState>& all, Branch branch) {

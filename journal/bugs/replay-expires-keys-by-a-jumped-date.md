@@ -1,0 +1,12 @@
+# A replay expired keys by a date that had jumped
+
+**Found by** a model reading the code, and then shown in the simulator.
+
+**Showed** The new primary's date went a day ahead. A replay then deleted a hash that had a minute to live. With the date a day behind, the hash outlived its deadline.
+
+**Cause** An export gives deadlines as dates, and the replay read them by the present date.
+
+**Fix** It reads them by the date at the fork, and counts the gaps since, as for any key from then. Each line also says how its own date stood to the log's time, in case the old primary's stepped.
+If the old primary had an outage after the fork, its date is still the only measure of that. An export does not carry a measured length.
+
+**Test** `Replays.ExpireNoKeyEarlyOrLateThoughTheDateHasJumped`, which failed before, and `Replays.ExpireNoKeyEarlyThoughTheOldPrimarysDateWentBackAfterTheFork`.
