@@ -31,7 +31,7 @@ class BatchSender {
               std::function<void(Position)> confirmed);
 
   // So that the first batch tells the log's time, since it may be the last.
-  void HearSink(const SinkTime& time, Duration round_trip) { clocks_.HearSink(time, round_trip); }
+  void HearSink(const SinkTime& time, Instant asked_at) { clocks_.HearSink(time, asked_at); }
   // Returns when the sink should be asked again, and throws on trouble.
   Task<> Run(Terms terms);
 

@@ -32,7 +32,7 @@ constexpr Duration kQuickTripWait = 15s;
 
 }  // namespace
 
-void ClockComparison::HearSink(const SinkTime& sink, Duration round_trip) {
+void ClockComparison::HearSink(const SinkTime& sink, Instant asked_at) {
   ClusterClock& clock = open_log_.context.cluster.clock();
   if (!clock.agreed() || !Plausible(sink.site) || !Plausible(sink.leads) ||
       !Plausible(sink.error_ms) || sink.error_ms < 0) {
@@ -40,6 +40,8 @@ void ClockComparison::HearSink(const SinkTime& sink, Duration round_trip) {
   }
   const int64_t margin_ms = kMarginMs + clock.Error() / 1ms + sink.error_ms;
   const int64_t on_arrival_ms = clock.Steady() - sink.site.steady_ms;
+  // Measured last, so that a pause of this process can only widen the bounds.
+  const Duration round_trip = Now() - asked_at;
   const int64_t least_ms = on_arrival_ms - round_trip / 1ms - margin_ms;
   const int64_t most_ms = on_arrival_ms + margin_ms;
   if (!ahead_ || !ahead_->own_base.IsSameAs(clock.base()) ||

@@ -33,7 +33,7 @@ class ClockComparison {
  public:
   explicit ClockComparison(OpenLog& open_log) : open_log_(open_log) {}
 
-  void HearSink(const SinkTime& sink, Duration round_trip);
+  void HearSink(const SinkTime& sink, Instant asked_at);
   std::optional<SourceTime> ForSink() const;
 
  private:

@@ -149,7 +149,7 @@ Task<> Shipper::Converse(Locate locate) {
   if (sink.lacks_room) throw DisksAreFull();
   if (sink.seed.copying || needs_seed) co_return co_await Seed(sink);
 
-  if (sink.time) sender_.HearSink(*sink.time, Now() - asked_at);
+  if (sink.time) sender_.HearSink(*sink.time, asked_at);
   co_await sender_.Run({*sink_, route_, filter_, shared + 1, held, sink.level});
 }
 

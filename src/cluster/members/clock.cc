@@ -56,7 +56,9 @@ std::optional<MsRange> ClusterClock::RulerAhead(RulerId other, WallMs steady_ms)
 }
 
 Instant ClusterClock::WhenPassed(WallMs steady_ms) const {
-  return Now() + 1ms * steady_ms - (FineSteady() - Error());
+  // Read first, so that a pause of this process cannot shorten the wait.
+  const Duration left = 1ms * steady_ms - (FineSteady() - Error());
+  return Now() + left;
 }
 
 Task<> ClusterClock::AwaitAgreed() {

@@ -92,8 +92,10 @@ Instant LogClock::EndSeenAt() const {
 int64_t LogClock::SureLead() const {
   const Term& term = TimedTerm();
   if (term.id == TermId{}) return 0;
-  const std::optional<int64_t> lead_ms = LeadOf(term.spell());
-  return lead_ms ? *lead_ms : LeastTime() - site().Latest();
+  if (const std::optional<int64_t> lead_ms = LeadOf(term.spell())) return *lead_ms;
+  // Read first, so that a pause of this process cannot raise the lead.
+  const WallMs least_ms = LeastTime();
+  return least_ms - site().Latest();
 }
 
 WallMs LogClock::Now() const { return site().Steady() + SureLead(); }
