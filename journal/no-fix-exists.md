@@ -19,6 +19,9 @@ The first three rows were changed and tested. The rest is reasoning, and [the kn
 | `--new` on a member that has run | Asking the other members | **Holds** in the one case left. A member that remembers it is already heeded. If none that does answers, an emptied member and a new one look alike, which is why the flag exists. |
 | A lone etcd's damaged revision | A checksum over the revision | **Holds** for Harbor's records: etcd assigns the revision after the value is sealed, and a lone member has nobody to be compared with. Three members catch it. |
 
+Most of these cases have since got a test that is expected to fail: in `tests/simulated/identity/no_trace_test.cc`, `src/front/resp/no_trace_test.cc`, `test_open_recover.py`, `test_etcd_members.py` and `test_etcd_revisions.py`.
+Mixed files of 0.1.0 have none. That would take two clusters of that release whose files have the same names, and no such pair was made. Nor has a scan from an old slot map.
+
 ## The last confirmed key of a `3x` standby
 
 [The last of three nodes](bugs/last-confirmed-key-is-withheld.md) has a stripe and no word that it committed. Either it did and was confirmed, or this node has the only copy.

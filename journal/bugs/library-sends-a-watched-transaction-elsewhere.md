@@ -10,7 +10,7 @@ ran, and overdrew the account.
 **Fix** None can exist in the server, short of refusing unwatched transactions. A script needs no watch, and the manual says to use one with such
 libraries.
 
-**Test** None: any test would demand different answers to the same requests.
+**Test** `OpenBug.ATransactionRunsUncheckedOnAnotherConnectionThanItsWatch` is expected to fail. It cannot pass, since a correct client sends the same requests.
 
 **Wrong guesses** None.
 

@@ -9,4 +9,4 @@ With the data in memory, the same build did 101% and lagged 0.6 s.
 
 **Fix** None yet. See [twice the peak](../twice-the-peak.md).
 
-**Test** None, since it depends on speed.
+**Test** None. It is a matter of speed on a real disk that 60 nodes saturate, and the tests time nothing. `bench/targets.py overload` shows it.

@@ -14,3 +14,4 @@ By reading, two more: a read that hid a key did not wait for the deadline to pas
 **Test** `ReturningRuler.PutsNoLogsTimeAhead`, `NewRuler.*`, `RulerStories.ExpireNoKeyEarly` and `ExpiryStories.WithRightClocks`, which all failed before.
 
 **Not explained** The real-process reproduction of [a slow first answer](slow-first-answer-serves-keys-late.md) ran 19 times with this fix, on an overloaded machine. Once, 4 of 30 keys were served up to 1.3 s late. Once, the primary's three nodes ended while they were being paused and resumed, with no message and no fault that the kernel logged. Neither recurred, and the build before passed 6 of 6.
+[A pause inside a comparison](pause-inside-a-clock-comparison.md), which was found later, would explain the first. That is not proved.

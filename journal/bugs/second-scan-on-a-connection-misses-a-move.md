@@ -12,7 +12,7 @@ as the first scan starting again.
 and keep their old map. `HARBOR.SCAN` carries its place in its cursor, and misses nothing. Redis Cluster gives no error in either case, and nor did
 0.2.0.
 
-**Test** None: any test would demand different answers to the same requests.
+**Test** `OpenBug.TheSecondOfTwoScansOnAConnectionHearsOfNoMove` is expected to fail. It cannot pass, since a correct client sends the same requests.
 
 **Wrong guesses** None.
 

@@ -65,6 +65,19 @@ def test_a_member_that_missed_anothers_whole_life_is_no_witness(members):
     check_that_emptying_undoes_no_commit(*members)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/no-fix-exists.md")
+def test_an_emptied_member_that_is_called_new_undoes_no_commit(members):
+    emptied, absent, current = members
+    start_all([emptied, current])
+    current.put(b"committed")
+    emptied.kill()
+    current.kill()
+    emptied.wipe()
+    emptied.start("--new")
+    absent.start("--new")
+    assert wait_until(absent.get, "a quorum") == [b"committed"]
+
+
 def test_etcd_takes_no_request_that_it_cannot_read_back_at_start(members):
     start_all(members)
     largest = bytes(9 * MIB - 1024)

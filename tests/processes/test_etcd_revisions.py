@@ -1,5 +1,7 @@
 """A flipped bit in the revision of a record, on one member of a real etcd."""
 
+import pytest
+
 from harness import wait_until
 from harness.etcd import Etcd
 
@@ -29,3 +31,23 @@ def test_a_damaged_revision_on_one_member_undoes_no_eviction(init_site):
                                 expect=None).returncode == 0, "the eviction")
     # Each command picks a member at random.
     assert {node()["duty"] for _ in range(30)} == {"evicted"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/no-fix-exists.md")
+def test_a_damaged_revision_on_a_lone_member_is_noticed(init_site):
+    site = init_site("east", "--role", "primary", "--nodes", 3, "--logs", 1).start_all()
+    site.wait_all_up()
+    (process,) = site.processes("etcd")
+    member = Etcd(process, site.tls_dir)
+    for node in site.processes("node"):
+        site.kill(node["name"])
+    head, offset = member.head_of("harbor/view/member/east-2")
+    member.put("later", b"so that the damaged revision is not of the future")
+    site.running[process["name"]].terminate()
+    site.running[process["name"]].wait()
+    if not member.flip_bit(head, offset, 0):
+        pytest.fail("the record was not found")
+    site.start(process)
+    wait_until(member.answers, "the member to start")
+    status = site.run("status", expect=None)
+    assert "damage" in (status.stdout + status.stderr).replace(str(site.dir), "")

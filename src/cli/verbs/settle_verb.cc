@@ -7,6 +7,7 @@
 #include "front/config/units.h"
 #include "front/status/clock_advice.h"
 #include "front/status/words.h"
+#include "node/clock_keeper.h"
 #include "node/log_messages.h"
 
 namespace harbor {
@@ -38,6 +39,23 @@ void RequireSameOutages(std::vector<LogStatus> logs) {
        "the logs have different outages to settle, so nothing was changed; give each of these its "
        "own --outage:\n  {}",
        fmt::join(groups, "\n  "));
+}
+
+// Until a node has the site's time, its logs cannot tell that there was an outage.
+Task<> AwaitAgreedTime(Site& site) {
+  const auto is_unsure = [](Result<ClockReading>& read) {
+    return read.ok() && read->basis != ClockReading::Basis::kAgreement;
+  };
+  for (const Instant give_up = Now() + 5s; Now() < give_up; co_await Sleep(50ms)) {
+    co_await site.Refresh();
+    std::vector<Member> nodes;
+    for (const auto& [id, member] : site.view().members) {
+      if (member.Alive()) nodes.push_back(member);
+    }
+    auto readings = co_await site.CallEach(nodes, ReadClock{});
+    if (std::ranges::none_of(readings, is_unsure)) co_return;
+  }
+  Fail(Fault::kUnavailable, "too few nodes answer to agree on the time; start the others");
 }
 
 class SettleOutage : public Verb {
@@ -78,6 +96,7 @@ class SettleOutage : public Verb {
 
  private:
   std::vector<LogStatus> LogsWithGaps(Admin& admin) const {
+    admin.Run(AwaitAgreedTime(admin.site()));
     std::vector<LogStatus> logs = admin.Run(admin.site().HeldLogs());
     const Settings& settings = admin.view().settings;
     if (!settings.TakesWrites()) {

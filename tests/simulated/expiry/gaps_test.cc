@@ -75,6 +75,12 @@ TEST(OpenBug, APausedPeerThatStayedUpMeasuresNoGap) {
   cut.ExpectExactExpiry(cut.primary());
 }
 
+TEST(OpenBug, ClocksThatFellBehindInAnUnwatchedOutageServeAKeyLate) {
+  PowerCut cut(Topology::kAlone);
+  cut.BootPrimary(-8min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(cut.FateOf(cut.primary(), "token"), kLive), "kLive");
+}
+
 TEST(Gap, DoesNotOpenAtThePromotionOfAStandbyThatStayedUp) {
   PowerCut cut(Topology::kPair);
   cut.Skew(cut.dr(), 2h);

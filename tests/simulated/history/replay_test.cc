@@ -1,5 +1,7 @@
 #include "cli/operate/replay.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <nlohmann/json.hpp>
 
 #include "log/state/slot_note.h"
@@ -217,6 +219,16 @@ TEST(Replays, ExpireNoKeyEarlyThoughTheOldPrimarysDateWentBackAfterTheFork) {
   EXPECT_EQ(after.FieldsOfHash(), "a");
   after.RunFor(11s);
   EXPECT_EQ(after.FieldsOfHash(), "");
+}
+
+// The old primary was off for a minute after the fork, and its clocks stood still meanwhile.
+TEST(OpenBug, AReplayExpiresAKeyEarlyIfClocksHidAnOutageAfterTheFork) {
+  Aftermath after;
+  after.ForkWithHash();
+  after.RunFor(1min);
+  after.Lose(Header(1, WallNow() + (10s - 1min) / 1ms)).dating = Dating{.gaps = 1};
+  ASSERT_EQ(after.Replay(), Fates{kApplied});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(after.FieldsOfHash(), "a"), "FieldsOfHash");
 }
 
 // Only the primary can tell that a write is unfit, and it has made the earlier ones by then.
