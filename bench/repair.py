@@ -188,6 +188,8 @@ def measure_cost(setup: Setup, options: argparse.Namespace) -> None:
     # The long delay keeps the balancer's plain copies out of the counts.
     with Mirror(replace(setup, settings=[*setup.settings, "repair.delay=1000h"])) as mirror:
         assert isinstance(mirror, Mirror)
+        if not options.history:
+            mirror.harbor("history", "set", "--keep", "0", *mirror.replica)
         mirror.promote()
         mirror.fill(options.megabytes, options.fill_rate)
         for turn in range(options.runs):
@@ -214,6 +216,8 @@ def main() -> None:
     parser.add_argument("--cores", type=int, default=12, help="for all servers together")
     parser.add_argument("--megabytes", type=int, default=1000, help="of incompressible data")
     parser.add_argument("--fill-rate", type=int, default=40, help="MB a second")
+    parser.add_argument("--history", action="store_true",
+                        help="also keep every entry, as a site does on its first day")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--set", action="append", default=[], help="as for `harbor up`")
     options = parser.parse_args()
