@@ -9,6 +9,24 @@ These questions were written before the machines were borrowed. On one machine o
 
 Many nodes can share a machine for this. The cluster has 16 machines of 4 cores for the primary and 14 for DR, which is the fewest for a stripe. Each site has three more for etcd, and there is one client.
 
+| ae1a7db, with no data, in seconds | First start, until DR is current | Restart: the primary serves every log | DR does too | DR has confirmed a write in each |
+| --- | ---: | ---: | ---: | ---: |
+| 667 + 333 nodes and 667 logs; three restarts | 13 | 17.4 to 18.2 | 18.0 to 18.7 | 20.9 to 21.5 |
+| 400 + 200 nodes and 4,096 logs; one restart | 55 | 48 | 112 | 113 |
+
+1. **Yes, in 19 s,** with both sites and their etcd killed and started together.
+2. **They start and restart, but DR waits for its 56 cores.** The one DR machine that we looked at had under 5% of its time left for 80 s, while the first member of etcd mostly had over a third. That is about one core-second for each opening. The idle cost was not measured.
+
+Much of that work was needless. DR opened 5,800 logs and not 4,096, because nodes were shunned 113 times for disks that were only busy with openings. Logs also left 23,000 extents for a slow holder.
+So a fellow that is opening logs no longer counts as one that would do a node's work better. The machines were held for 6 minutes, which is 16 core-hours.
+
+## A tenth of the size, before the release
+
+These questions were written beforehand, for a cluster of the same size as [the earlier ones](#a-tenth-of-the-size-with-shared-streams). One machine did not predict the answers then.
+
+1. Failovers wait less for etcd, and planned moves are paced. Do 410 logs now meet the aims for lag?
+2. With one log a node, is the new build now ahead of 05096af in lag and in the fill, with the default memory on both?
+
 ## A tenth of the size, with shared streams
 
 These questions were written before the machines were borrowed. One machine of 32 cores cannot answer them, since its nodes share one clock, one disk and one page cache, and loopback costs little.

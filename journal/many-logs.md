@@ -46,9 +46,9 @@ In the simulator, a standby with a log for each node made these calls for each n
 | Nodes | Start | Promotion | `recover` |
 | --- | ---: | ---: | --- |
 | 500 | 558 | 313 | 432 |
-| 2,000 | 558 | 314 | 307, but most logs had not opened 10 s after the command |
+| 2,000 | 558 | 314 | 579, in the 16 s until every log had opened |
 
-Those logs had fenced their extents, and were probably waiting for the census, whose batches are a second apart at that size. That was not traced.
+The last figure is of a later run, since most logs had not opened after 10 s. They had fenced their extents, and were probably waiting for the census, whose batches are a second apart at that size. That was not traced.
 
 `harbor chaos` passed once on 160 + 80 nodes with 160 logs: three rounds, 29 faults of 15 kinds, and 57 handoffs. That seed drew no `kill`.
 

@@ -516,6 +516,7 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A replay overwrote a newer write that looked like a lost one](replay-overwrites-a-newer-write-that-looks-lost.md)
 - [A second replay listed applied payments as conflicts](second-replay-calls-applied-payments-conflicts.md)
 - [A restore undid a later write that had changed nothing](restore-undoes-a-write-that-changed-nothing.md)
+- [A restore printed a time for its undo that was refused](restore-prints-an-undo-time-that-is-refused.md)
 - [A backup took a lagging log for one that had stopped](backup-gives-up-on-a-late-log.md)
 - [A time just before a plain promotion was no moment](past-time-before-a-promotion-is-torn.md)
 - [Five verbs exited with 1 for a missing `--yes`](missing-yes-exits-with-1.md)

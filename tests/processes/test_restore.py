@@ -8,6 +8,7 @@ import subprocess
 
 import pytest
 
+from harness import HARBOR
 from harness.manual import commands_of
 from harness.random_keys import RandomKeys
 from harness.waiting import mark
@@ -98,3 +99,23 @@ def test_a_secure_site_restores_from_its_own_history_with_no_password(init_site,
         client.call("SET", b"\xff\x1b", "bad")
         assert r'"\xff\x1b"' in site.run("restore", "--from", "east", "--at", at, "--yes").stdout
         assert client.call("GET", b"\xff\x1b") == b"good"
+
+
+def test_a_restore_can_be_undone_though_the_ruler_dies_as_it_names_the_time(start_pair):
+    pair = start_pair(primary=4, dr=14, logs=8, link_rtt_ms=2)
+    client = pair.client("primary")
+    client.call("SET", "key", "good")
+    good = mark()
+    # Nothing shows which node is the ruler.
+    for node in pair.names("primary"):
+        client.call("SET", "key", node)
+        command = [HARBOR, "restore", "-c", pair.config("primary"), "--from", "dr", "--at", good]
+        with subprocess.Popen([*command, "--yes"], stdout=subprocess.PIPE, text=True) as running:
+            undo = next(line for line in running.stdout if "To undo" in line).split()[-1]
+            pair.kill(node)
+            running.stdout.read()
+        assert running.returncode == 0
+        pair.start(node)
+        restore(pair, undo)
+        client = pair.client("primary")
+        assert client.call("GET", "key") == node.encode()

@@ -26,6 +26,7 @@ constexpr size_t kBytesPerKey = 80;  // Beside its own.
 // Logs read one date up to 100 ms apart, so the date for an undo lies this far from any write that
 // came before the command, and from the command's own.
 constexpr Duration kDateMargin = 250ms;
+constexpr int kMostUndoDates = 20;
 
 // What the logs of one restore share.
 struct Work {
@@ -263,6 +264,17 @@ void NarrowToHeld(std::span<const LogDescription> logs, const PastMoment& moment
   }
 }
 
+// A date near a change of ruler names no moment. One that the clocks show twice never will, but an
+// undo is then told to give an age.
+Task<WallMs> PickUndoDate(Site& primary) {
+  for (int tries = 1;; ++tries) {
+    const WallMs date_ms = (co_await primary.CallOwner(DescribeLog{})).date_ms;
+    const Result<PastMoment> moment = co_await Try(FindPastMoment(primary, {date_ms}));
+    if (moment.ok() || tries == kMostUndoDates) co_return date_ms;
+    co_await Sleep(kDateMargin);
+  }
+}
+
 Task<> PlanAndWrite(Work& work) {
   const Instant began = Now();
   work.planned_at.resize(work.moment.points.size());
@@ -270,7 +282,7 @@ Task<> PlanAndWrite(Work& work) {
       co_await work.primary.ForEachLog<RestorePlan::Log>(std::bind_front(PlanLog, std::ref(work)));
   if (work.order.only_plans) co_return work.order.show_plan(work.plan);
   co_await SleepUntil(began + kDateMargin);
-  work.plan.undo_date_ms = (co_await work.primary.CallOwner(DescribeLog{})).date_ms;
+  work.plan.undo_date_ms = co_await PickUndoDate(work.primary);
   work.order.show_plan(work.plan);
   co_await Sleep(kDateMargin);
   co_await work.primary.ForEachLog<void>(std::bind_front(RestoreLog, std::ref(work)));
