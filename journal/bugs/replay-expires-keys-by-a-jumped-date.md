@@ -7,6 +7,6 @@
 **Cause** An export gives deadlines as dates, and the replay read them by the present date.
 
 **Fix** It reads them by the date at the fork, and counts the gaps since, as for any key from then. Each line also says how its own date stood to the log's time, in case the old primary's stepped.
-If the old primary had an outage after the fork, its date is still the only measure of that. An export does not carry a measured length.
+A deadline from [after an outage of the old primary](replay-trusts-the-date-across-an-outage.md) cannot be placed so.
 
 **Test** `Replays.ExpireNoKeyEarlyOrLateThoughTheDateHasJumped`, which failed before, and `Replays.ExpireNoKeyEarlyThoughTheOldPrimarysDateWentBackAfterTheFork`.

@@ -1,4 +1,4 @@
-# A replay trusts the old primary's date across an outage (open)
+# A replay trusted the old primary's date across an outage
 
 **Found by** a model, as what [the fix for a jumped date](replay-expires-keys-by-a-jumped-date.md) leaves.
 
@@ -6,6 +6,6 @@
 
 **Cause** The deadline is placed from the fork, so it needs the length of that outage. The new primary never got the entries that record it, and the export gives only the dates.
 
-**Fix** None. To count the key's whole life from the replay would revive expired keys even when all clocks were right. To withhold such writes would leave every payment after a power cut to be made by hand.
+**Fix** Such a write is listed as uncertain, and not applied. An operator who trusts the clocks removes `dating` from its line. To count the key's whole life from the replay would have revived expired keys even when all clocks were right.
 
-**Test** `OpenBug.AReplayExpiresAKeyEarlyIfClocksHidAnOutageAfterTheFork` is expected to fail.
+**Test** `Replays.ExpireNoKeyEarlyIfClocksHidAnOutageAfterTheFork`, which was an expected failure.

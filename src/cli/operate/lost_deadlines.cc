@@ -68,9 +68,8 @@ void Prolong(std::span<Step> steps, std::vector<std::vector<BorrowedDeadline>>& 
 void DateByFork(std::span<LostWrite> writes, Dating fork) {
   for (LostWrite& write : writes) {
     const Dating own = std::exchange(write.dating, fork).value_or(fork);
-    int64_t shift_ms = own.ahead_of_date_ms - fork.ahead_of_date_ms;
-    // Across an outage the date rightly gains on the log's time.
-    if (own.gaps != fork.gaps) shift_ms = std::max<int64_t>(shift_ms, 0);
+    const int64_t shift_ms = own.ahead_of_date_ms - fork.ahead_of_date_ms;
+    if (own.gaps != fork.gaps) write.fate = LostWrite::Fate::kUncertain;
     for (ExportedEffect& effect : write.effects) {
       if (effect.date_ms == 0 || !TraitsOf(effect.kind).Has(KindTraits::kDeadline)) continue;
       effect.date_ms = std::max(effect.date_ms + shift_ms, kLongAgo);

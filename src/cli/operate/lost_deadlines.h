@@ -9,6 +9,7 @@
 namespace harbor {
 
 // Restates each deadline by the date of the fork, from which the old primary's may have stepped.
+// After an outage there, only dates could place a deadline, so a write with one is uncertain.
 void DateByFork(std::span<LostWrite> writes, Dating fork);
 
 // A write gives a key the deadline of a later one, and so is wrong without that.

@@ -1,7 +1,5 @@
 #include "cli/operate/replay.h"
 
-#include <gtest/gtest-spi.h>
-
 #include <nlohmann/json.hpp>
 
 #include "log/state/slot_note.h"
@@ -222,13 +220,14 @@ TEST(Replays, ExpireNoKeyEarlyThoughTheOldPrimarysDateWentBackAfterTheFork) {
 }
 
 // The old primary was off for a minute after the fork, and its clocks stood still meanwhile.
-TEST(OpenBug, AReplayExpiresAKeyEarlyIfClocksHidAnOutageAfterTheFork) {
+TEST(Replays, ExpireNoKeyEarlyIfClocksHidAnOutageAfterTheFork) {
   Aftermath after;
   after.ForkWithHash();
   after.RunFor(1min);
   after.Lose(Header(1, WallNow() + (10s - 1min) / 1ms)).dating = Dating{.gaps = 1};
-  ASSERT_EQ(after.Replay(), Fates{kApplied});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(after.FieldsOfHash(), "a"), "FieldsOfHash");
+  after.Lose(Put("lasting", "1"));
+  EXPECT_EQ(after.Replay(), (Fates{kUncertain, kApplied}));
+  EXPECT_EQ(after.FieldsOfHash(), "a");
 }
 
 // Only the primary can tell that a write is unfit, and it has made the earlier ones by then.
