@@ -21,7 +21,6 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A doubt of `recover` outlasts the return of the true disks (open)](recovers-doubt-outlasts-the-true-disks.md)
 - [Only one of two scans on a connection hears of a move (no fix exists)](second-scan-on-a-connection-misses-a-move.md)
 - [`harbor up` with 600 or 1,000 nodes does not come up on 32 cores (partly open)](up-with-a-thousand-nodes.md)
-- [A replay trusts the old primary's date across an outage (open)](replay-trusts-the-date-across-an-outage.md)
 - [A wait in a later packet can confirm before its unawaited write (no fix exists)](wait-in-a-later-packet-misses-its-write.md)
 
 ## 1. Role changes committed on stale checks
@@ -528,3 +527,4 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A backup of logs that had stopped far apart succeeded](backup-of-logs-that-stopped-far-apart.md)
 - [A pause inside a comparison of clocks expired keys early](pause-inside-a-clock-comparison.md)
 - [settle-outage overlooked a log whose node lacked the time](settle-overlooks-a-log-without-the-time.md)
+- [A replay trusted the old primary's date across an outage](replay-trusts-the-date-across-an-outage.md)
