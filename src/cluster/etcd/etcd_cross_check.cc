@@ -67,6 +67,11 @@ Task<bool> EtcdCrossCheck::BearsOut(size_t other, size_t member, const Changes& 
   co_return co_await HasHeld(*members_[member], earliest);
 }
 
+// If the first was slow too, asking a third would only add to their load.
+Duration EtcdCrossCheck::UsualWait() const {
+  return std::clamp(4 * first_.delay(), kAskAnotherAfter, first_.patience() / 2);
+}
+
 Task<bool> EtcdCrossCheck::Refutes(size_t member, const Changes& answer, Read read) {
   std::deque<size_t> unasked;
   for (size_t i = 0; i < members_.size(); ++i) {
@@ -77,9 +82,7 @@ Task<bool> EtcdCrossCheck::Refutes(size_t member, const Changes& answer, Read re
   bool is_contradicted = false;
   std::optional<Error> silence;
   Instant give_up = kNever;
-  // If the first was slow too, asking a third would only add to their load.
-  const Duration usual_wait =
-      std::clamp(4 * first_.delay(), kAskAnotherAfter, first_.patience() / 2);
+  const Duration usual_wait = UsualWait();
   while (Now() < give_up && (!unasked.empty() || opinions.pending() > 0)) {
     if (!unasked.empty()) {
       opinions.Add(unasked.front(), BearsOut(unasked.front(), member, answer, read));

@@ -17,11 +17,18 @@ class EtcdCrossCheck {
 
   // Answers come from `first`. Each of `members` talks to one member only.
   EtcdCrossCheck(const EtcdGateway& first, const Members& members)
-      : first_(first), members_(members) {}
+      : first_(first), members_(members), preferred_(first.member()) {}
 
   // Whether some other member contradicts what `member` answered, and none bears it out. Throws
   // kUnreachable if there are others, and none answers.
   Task<bool> Refutes(size_t member, const MetaStore::Changes& answer, Read read);
+
+  // The one that it would ask first about an answer of `member`. There must be another.
+  size_t SecondTo(size_t member) const {
+    return preferred_ != member ? preferred_ : (member + 1) % members_.size();
+  }
+  // How long it waits for one member before it asks another.
+  Duration UsualWait() const;
 
  private:
   Task<bool> BearsOut(size_t other, size_t member, const MetaStore::Changes& answer,
@@ -29,7 +36,7 @@ class EtcdCrossCheck {
 
   const EtcdGateway& first_;
   const Members& members_;
-  size_t preferred_ = 0;  // The last that bore an answer out.
+  size_t preferred_;  // The last that bore an answer out.
 };
 
 }  // namespace harbor

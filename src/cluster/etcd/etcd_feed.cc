@@ -33,11 +33,15 @@ Task<std::optional<MetaStore::Changes>> EtcdFeed::ChangesAfter(Revision since) {
     break;
   }
   if (ended_) co_return std::nullopt;
-  MetaStore::Changes changes{std::max(since, through_)};
+  co_return Between(since, through_);
+}
+
+MetaStore::Changes EtcdFeed::Between(Revision since, Revision through) const {
+  MetaStore::Changes changes{std::max(since, through)};
   for (const auto& [key, record] : records_) {
-    if (record.revision > since) changes.records.push_back(record);
+    if (record.revision > since && record.revision <= through) changes.records.push_back(record);
   }
-  co_return changes;
+  return changes;
 }
 
 void EtcdFeed::End() {
@@ -52,6 +56,7 @@ Task<> EtcdFeed::Follow() {
   Backoff backoff(kRetryPause, kLongestRetryPause);
   for (size_t failures = 1; !Abandoned(); ++failures) {
     const size_t member = member_ = gateway_.member();
+    stream_start_ = through_;
     const Result<> result = co_await Try(FirstOf(Stream(member), FailIfLeftBehind()));
     if (result.ok()) break;
     problem_ = gateway_.GiveUpOn(member, result.error());

@@ -25,6 +25,18 @@ class EtcdFeed {
   void End();
   // The one that it last listened to.
   size_t member() const { return member_; }
+  bool ended() const { return ended_; }
+  // For a caller that does not use ChangesAfter, so that the feed is not abandoned.
+  void NoteUse() { last_asked_ = Now(); }
+
+  // Whether all that it knows after `since` is from its present stream, and so from `member()`.
+  bool HasOneStreamSince(Revision since) const {
+    return since >= stream_start_ && !ended_ && !problem_;
+  }
+  Revision through() const { return through_; }
+  // The records whose latest change is after `since`, and no later than `through`.
+  MetaStore::Changes Between(Revision since, Revision through) const;
+  Signal& changed() { return changed_; }
 
  private:
   // Whether nobody has asked for long. The feed then ends, to spare etcd.
@@ -40,6 +52,7 @@ class EtcdFeed {
   const std::string prefix_;
   const Revision start_;
   Revision through_;
+  Revision stream_start_ = through_;
   Revision last_change_ = 0;
   size_t member_ = 0;
   std::map<std::string, MetaStore::Record> records_;

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/etcd/checked_feed.h"
 #include "cluster/etcd/etcd_cross_check.h"
-#include "cluster/etcd/etcd_feed.h"
 #include "cluster/etcd/etcd_json.h"
 #include "core/runtime/future.h"
 
@@ -91,25 +91,19 @@ Error EtcdStore::Distrust(size_t member) {
   spdlog::warn("{}", error.what());
   // Its watches may have left changes out, so everything is read again.
   for (const auto& [prefix, feed] : feeds_) {
-    if (feed) feed->End();
+    if (feed) feed->first().End();
   }
   return error;
 }
 
 Task<MetaStore::Changes> EtcdStore::WatchStored(std::string prefix, Revision since) {
   if (since != 0) {
-    std::shared_ptr<EtcdFeed>& current = feeds_[prefix];
-    if (!current || !current->Covers(since)) {
-      current = std::make_shared<EtcdFeed>(*gateway_, prefix, since);
+    std::shared_ptr<CheckedFeed>& current = feeds_[prefix];
+    if (!current || !current->first().Covers(since)) {
+      current = std::make_shared<CheckedFeed>(*gateway_, prefix, since);
     }
-    const std::shared_ptr<EtcdFeed> feed = current;
-    std::optional<Changes> changes = co_await feed->ChangesAfter(since);
-    if (changes) {
-      const size_t member = feed->member();
-      const auto read = [&](EtcdGateway& other) { return ReadChanges(other, prefix, since); };
-      if (!co_await cross_check_->Refutes(member, *changes, read)) co_return std::move(*changes);
-      Distrust(member);
-    }
+    const std::shared_ptr<CheckedFeed> feed = current;
+    if (auto changes = co_await AwaitChanges(*feed, prefix, since)) co_return std::move(*changes);
     // The ended feed stays until the read succeeds, so that a failed read is tried again.
     Changes all = co_await ReadAll(prefix);
     if (current == feed) current.reset();
@@ -118,10 +112,31 @@ Task<MetaStore::Changes> EtcdStore::WatchStored(std::string prefix, Revision sin
   co_return co_await ReadAll(prefix);
 }
 
+Task<std::optional<MetaStore::Changes>> EtcdStore::AwaitChanges(CheckedFeed& feed,
+                                                                std::string prefix,
+                                                                Revision since) {
+  if (members_.size() > 1) {
+    const size_t second = cross_check_->SecondTo(feed.first().member());
+    feed.AlsoWatch(*members_[second], second, since);
+  }
+  std::optional<Changes> changes = co_await feed.first().ChangesAfter(since);
+  if (!changes) co_return std::nullopt;
+  const size_t member = feed.first().member();
+  if (!changes->records.empty()) {
+    auto agreed = co_await feed.AwaitAgreement(since, Now() + cross_check_->UsualWait());
+    if (agreed) co_return agreed;
+  }
+  // For this, etcd reads every key under the prefix.
+  const auto read = [&](EtcdGateway& other) { return ReadChanges(other, prefix, since); };
+  if (!co_await cross_check_->Refutes(member, *changes, read)) co_return changes;
+  Distrust(member);
+  co_return std::nullopt;
+}
+
 // A feed that nobody awaits may be of lost contents.
 void EtcdStore::StartAfresh(const std::string& prefix) {
   const auto idle = feeds_.find(prefix);
-  if (idle != feeds_.end() && idle->second.use_count() == 1) idle->second->End();
+  if (idle != feeds_.end() && idle->second.use_count() == 1) idle->second->first().End();
 }
 
 void EtcdStore::SwitchMember() { gateway_->UseNextMember(); }

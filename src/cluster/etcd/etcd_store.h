@@ -12,9 +12,9 @@
 namespace harbor {
 
 class AsioLoop;
+class CheckedFeed;
 class EtcdCrossCheck;
 class EtcdGateway;
-class EtcdFeed;
 
 // The real etcd, through its JSON gateway and mutual TLS.
 class EtcdStore final : public CheckedStore, public HasStoreHealth {
@@ -34,6 +34,8 @@ class EtcdStore final : public CheckedStore, public HasStoreHealth {
   Task<Changes> WatchStored(std::string prefix, Revision since) override;
   Task<std::vector<Record>> ReadMember(size_t member, std::string prefix, Revision at) override;
   std::vector<std::string> MemberNames() const override;
+  // Yields nothing if everything has to be read again.
+  Task<std::optional<Changes>> AwaitChanges(CheckedFeed& feed, std::string prefix, Revision since);
   Task<Changes> ReadAll(std::string prefix);
   // Turns away from a member that the others contradict. Yields the error for its answer.
   Error Distrust(size_t member);
@@ -42,7 +44,7 @@ class EtcdStore final : public CheckedStore, public HasStoreHealth {
   std::vector<std::unique_ptr<EtcdGateway>> members_;  // Each talks to one member only.
   std::deque<Mutex> past_reads_;                       // By member.
   std::unique_ptr<EtcdCrossCheck> cross_check_;
-  std::map<std::string, std::shared_ptr<EtcdFeed>> feeds_;
+  std::map<std::string, std::shared_ptr<CheckedFeed>> feeds_;
 };
 
 }  // namespace harbor
