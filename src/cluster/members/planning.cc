@@ -60,6 +60,23 @@ std::optional<size_t> PlaceOf(const std::vector<NodeId>& nodes, NodeId node) {
   return found - nodes.begin();
 }
 
+// The nodes of a machine are marked down one after another. If each one's logs went among those of
+// the others, the heirs would shift under claims that are on their way.
+void SortByWhenOwnersLeft(const View& view, std::vector<Move>& moves) {
+  std::map<NodeId, std::vector<Move>> by_owner;
+  for (const Move& move : std::exchange(moves, {})) {
+    by_owner[view.OwnerOf(move.log).node].push_back(move);
+  }
+  std::set<std::pair<MetaStore::Revision, NodeId>> order;
+  for (const auto& [node, its_moves] : by_owner) {
+    const Member* owner = view.Find(node);
+    order.emplace(owner != nullptr ? view.RevisionOf(MemberKey(owner->name)) : 0, node);
+  }
+  for (const auto& [revision, node] : order) {
+    std::ranges::copy(by_owner[node], std::back_inserter(moves));
+  }
+}
+
 // For as many logs as the cluster has, from `first` on.
 std::vector<Move> PlanMovesFrom(LogId first, const View& view, bool balance) {
   const FitOwners fit(view);
@@ -91,6 +108,7 @@ std::vector<Move> PlanMovesFrom(LogId first, const View& view, bool balance) {
   for (size_t place = 0; place < nodes.size(); ++place) {
     loads.Add(nodes[place], owned[place].size());
   }
+  SortByWhenOwnersLeft(view, moves);
   for (Move& move : moves) {
     if (move.to == NodeId{}) move.to = loads.GiveToLightest(view.OwnerOf(move.log).node);
   }
