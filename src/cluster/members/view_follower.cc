@@ -17,10 +17,12 @@ constexpr size_t kRelayTries = 8;
 constexpr Duration kRelayWait = 200ms;
 constexpr Duration kRelayLateness = 100ms;
 constexpr Duration kRetryPause = 300ms;
-// A batch of changes makes every node, and etcd, look at all records. So beyond a burst, batches
-// come only as often as keeps that to a small share of a core.
+// A batch of changes makes every node look at all records. So beyond a burst, batches come only as
+// often as keeps that to a small share of a core. A burst has to outlast a failover, whose heirs
+// wait to hear of the streams' heirs. See journal/failover-and-etcd.md.
 constexpr Duration kBatchIntervalPerRecord = 100us;
-constexpr int kBurstOfBatches = 8;
+constexpr Duration kBurstIntervalPerRecord = 8us;
+constexpr int kBurstOfBatches = 32;
 
 }  // namespace
 
@@ -99,8 +101,11 @@ Task<ViewFollower::Watched> ViewFollower::WatchEtcd() {
     etcd_lacks_view_ = false;
     co_return Watched::kGoesOn;
   }
-  const Duration interval = kBatchIntervalPerRecord * std::ssize(cluster_.view().records());
-  next_batch_at_ = std::max(next_batch_at_, Now() - kBurstOfBatches * interval) + interval;
+  const int64_t records = std::ssize(cluster_.view().records());
+  const Duration interval = kBatchIntervalPerRecord * records;
+  batches_paid_at_ = std::max(batches_paid_at_, Now() - kBurstOfBatches * interval) + interval;
+  next_batch_at_ = std::max(batches_paid_at_, Now() + std::chrono::floor<std::chrono::milliseconds>(
+                                                          kBurstIntervalPerRecord * records));
   Learn(*changes);
   co_return Watched::kGoesOn;
 }

@@ -54,6 +54,7 @@ class ViewFollower {
   bool is_fed_ = false;  // Changes reach it, as far as it knows.
   bool lost_etcd_ = false;
   Duration relay_lateness_{};  // Grows while relays time out, since all may be overloaded.
+  Instant batches_paid_at_{};  // When those so far would have ended, without bursts.
   Instant next_batch_at_{};
   // The last answer to a child, and the revision that it was asked for. The others want the same.
   std::pair<MetaStore::Revision, MetaStore::Changes> relayed_;
