@@ -88,9 +88,9 @@ Task<> Claim::MovePointer(Bytes pointer, JointCommits* joint) {
   }
 }
 
-Task<> Claim::Confirm() {
+Task<> Claim::ConfirmBy(Task<MetaStore::Outcome> (Cluster::*commit)(MetaStore::Transaction)) {
   const auto outcome =
-      co_await cluster_->Commit({.get = {OwnerKey(log_), RestoredKey(cluster_->settings())}});
+      co_await (cluster_->*commit)({.get = {OwnerKey(log_), RestoredKey(cluster_->settings())}});
   CheckOwner(outcome.got.at(0));
   if (outcome.got.at(1).revision != 0) {
     Fail(Fault::kUnavailable, "etcd is older than the nodes, and may have forgotten a later owner");

@@ -24,12 +24,15 @@ class Claim {
   Task<> MovePointer(Bytes pointer, JointCommits* joint = nullptr);
   // Proves by a linearizable read that no one else has claimed the log. Throws kFenced, and etcd's
   // errors.
-  Task<> Confirm();
+  Task<> Confirm() { return ConfirmBy(&Cluster::Commit); }
+  // The same, in one call with this node's other logs. It may have to wait for theirs.
+  Task<> ConfirmWithOthers() { return ConfirmBy(&Cluster::CommitWithOthers); }
   // Ends the claim, and names the node that should claim next.
   Task<> HandTo(NodeId node);
 
  private:
   Claim(Cluster& cluster, LogId log, Epoch epoch) : cluster_(&cluster), log_(log), epoch_(epoch) {}
+  Task<> ConfirmBy(Task<MetaStore::Outcome> (Cluster::*commit)(MetaStore::Transaction));
   void CheckOwner(const MetaStore::Record& owner) const;
 
   Cluster* cluster_;

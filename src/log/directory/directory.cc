@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kMaxStripeBytes = 1 * kMiB;
 // Byte for byte, edits take a few times longer to replay than a snapshot takes to read.
 constexpr uint64_t kSnapshotBytesPerEditByte = 4;
+// Longer than a takeover.
+constexpr Duration kHeirsGoFirst = 1s;
 
 Bytes NoEdits() { return Pack(std::vector<Edit>{}); }
 
@@ -169,17 +171,32 @@ Task<> Directory::MoveToNewExtent(BytesView edits) {
   }
 }
 
+// A node that dies held the directories of many more logs than it owned. If they all moved at once,
+// its heirs would queue behind them at etcd. One that still has k+m holders can wait.
+bool Directory::LetsHeirsGoFirst(Instant last_sound) const {
+  const Extent& extent = writer_->extent();
+  const auto gone = std::ranges::count_if(extent.holders, [this](const Holder& holder) {
+    return !context_.cluster.StillRuns(holder.node, holder.incarnation);
+  });
+  const Duration turn = Duration(Raw(context_.cluster.self())) % kHeirsGoFirst;
+  return context_.node->HasManyLogs() && gone == 1 && extent.extras() > 1 &&
+         Now() < last_sound + kHeirsGoFirst + turn;
+}
+
 Task<> Directory::WatchHolders() {
-  while (true) {
+  for (Instant last_sound = Now();;) {
     co_await SleepUntil(NextTick(250ms));
+    const bool is_sound = writer_->Sound();
+    if (is_sound) last_sound = Now();
     const uint64_t edit_bytes = writer_->extent().payload_bytes - snapshot_bytes_;
     const bool too_long = edit_bytes > std::max(context_.options.directory_bytes,
                                                 snapshot_bytes_ / kSnapshotBytesPerEditByte);
-    if (move_now_ || !former_.empty() || !(too_long || abandoned_ || !writer_->Sound())) continue;
+    const bool is_due = too_long || abandoned_ || (!is_sound && !LetsHeirsGoFirst(last_sound));
+    if (move_now_ || !former_.empty() || !is_due) continue;
     // A move that cannot finish would stop edits that can still be committed here.
     if (!context_.FullWidth()) continue;
     const CopyId in_use = writer_->extent().id;
-    auto owner = co_await Try(context_.claim.Confirm());
+    auto owner = co_await Try(context_.claim.ConfirmWithOthers());
     if (owner.Is(Fault::kFenced)) *owner;
     if (!owner.ok() || writer_->extent().id != in_use) continue;
     move_now_ = true;

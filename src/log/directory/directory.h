@@ -49,6 +49,7 @@ class Directory {
 
   Task<> CommitEdits();
   Task<> WatchHolders();
+  bool LetsHeirsGoFirst(Instant last_sound) const;
   // These commit `edits`, a packed list, in the new extent.
   Task<> MoveToNewExtent(BytesView edits);
   Task<> MoveOnceThereAreNodes(BytesView edits);
