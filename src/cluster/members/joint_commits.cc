@@ -48,15 +48,10 @@ Task<MetaStore::Outcome> JointCommits::Commit(Cluster& cluster,
 }
 
 Task<JoinCommit::Reply> JointCommits::Serve(Cluster& cluster, JoinCommit request) {
-  MetaStore::Transaction part{std::move(request.expect), std::move(request.put),
-                              std::move(request.get)};
-  MetaStore::Outcome outcome = co_await Add(of_nodes_, cluster, std::move(part)).Get();
-  // What became of a record's check does not travel.
-  const auto passed = [](const auto& record) { return record.check == MetaStore::Check::kPassed; };
-  if (!outcome.applied || !std::ranges::all_of(outcome.got, passed)) {
-    Fail(Fault::kRefused, "a record of the joint commit has changed, or is damaged");
-  }
-  co_return MetaStore::Changes{outcome.revision, std::move(outcome.got)};
+  MetaStore::Transaction part{std::move(request.expect), std::move(request.put)};
+  const MetaStore::Outcome outcome = co_await Add(of_nodes_, cluster, std::move(part)).Get();
+  if (!outcome.applied) Fail(Fault::kRefused, "a record of the joint commit has changed");
+  co_return outcome.revision;
 }
 
 Task<MetaStore::Outcome> JointCommits::CommitAlone(Cluster& cluster,
@@ -66,7 +61,7 @@ Task<MetaStore::Outcome> JointCommits::CommitAlone(Cluster& cluster,
 
 Task<MetaStore::Outcome> JointCommits::CommitInGroup(Cluster& cluster,
                                                      MetaStore::Transaction transaction) {
-  JoinCommit request{transaction.expect, transaction.put, transaction.get};
+  JoinCommit request{transaction.expect, transaction.put};
   // The gatherer may have joined other contents of etcd, whose revisions mean other things.
   const std::string lineage = LineageKey(cluster.settings());
   request.expect.emplace_back(lineage, cluster.view().RevisionOf(lineage));
@@ -75,7 +70,7 @@ Task<MetaStore::Outcome> JointCommits::CommitInGroup(Cluster& cluster,
   Gather<JoinCommit::Reply> call;
   call.Add(0, cluster.Call(Gatherer(cluster), request));
   if (auto reply = co_await call.Next(Now() + patience); reply && reply->result.ok()) {
-    co_return MetaStore::Outcome{true, reply->result->through, std::move(reply->result->records)};
+    co_return MetaStore::Outcome{true, *reply->result};
   }
   co_return co_await cluster.Commit(std::move(transaction));
 }

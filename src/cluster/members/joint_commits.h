@@ -7,12 +7,11 @@ namespace harbor {
 // Asks a gatherer to commit this with what others bring. It fails unless it was applied.
 struct JoinCommit {
   static constexpr std::string_view kMethod = "cluster.join_commit";
-  using Reply = MetaStore::Changes;  // Its revision, and the records that it got.
+  using Reply = MetaStore::Revision;
 
   std::vector<std::pair<std::string, MetaStore::Revision>> expect;
   std::vector<std::pair<std::string, Bytes>> put;
-  std::vector<std::string> get;
-  HARBOR_FIELDS(expect, put, get);
+  HARBOR_FIELDS(expect, put);
 };
 
 // Makes one transaction of those that the logs of many nodes begin in one round, since etcd's work
@@ -28,7 +27,8 @@ class JointCommits {
 
   // As Cluster::Commit, but it may be left unapplied for another's sake, or because it has been
   // applied already. The caller sees from the records that it gets whether to try again. So it must
-  // expect the revision of each key that it puts.
+  // expect the revision of each key that it puts. If it is applied, it may get no records, since
+  // they would cost etcd far more than the writes do.
   Task<MetaStore::Outcome> Commit(Cluster& cluster, MetaStore::Transaction transaction);
   Task<JoinCommit::Reply> Serve(Cluster& cluster, JoinCommit request);
 

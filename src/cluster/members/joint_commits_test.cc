@@ -36,17 +36,20 @@ TEST(JointCommits, AGathererAppliesNoPartWhoseConditionFailsAndNoKeyTwice) {
   JointCommits joint;
   const auto applied = [&](std::vector<JoinCommit> requests) {
     Gather<JoinCommit::Reply> calls;
-    for (JoinCommit& request : requests) {
-      calls.Add(0, joint.Serve(cluster, std::move(request)));
+    for (size_t i = 0; i < requests.size(); ++i) {
+      calls.Add(i, joint.Serve(cluster, requests[i]));
     }
     std::vector<Bytes> values;
     while (auto call = world.Run(calls.Next())) {
-      if (call->result.ok()) values.push_back(call->result->records.at(0).value);
+      if (!call->result.ok()) continue;
+      const MetaStore::Record written = world.etcd().Get(requests[call->tag].put.at(0).first);
+      EXPECT_EQ(written.revision, *call->result);
+      values.push_back(written.value);
     }
     return values;
   };
   const auto create = [](const std::string& key, const Bytes& value) {
-    return JoinCommit{{{key, 0}}, {{key, value}}, {key}};
+    return JoinCommit{{{key, 0}}, {{key, value}}};
   };
   EXPECT_EQ(applied({create("a", "first"), create("a", "second"), create("b", "third")}),
             std::vector<Bytes>({"first", "third"}));

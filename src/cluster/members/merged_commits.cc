@@ -49,6 +49,7 @@ void MergedCommits::Answer(const std::vector<Part>& parts, Result<MetaStore::Out
     }
     MetaStore::Outcome own{joint->applied, joint->revision};
     for (const std::string& key : one.get) {
+      if (joint->applied && joint->got.empty()) break;  // See JointCommits::Commit.
       own.got.push_back(joint->got.at(std::ranges::lower_bound(keys, key) - keys.begin()));
     }
     outcome.Set(std::move(own));

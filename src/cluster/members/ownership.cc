@@ -83,6 +83,10 @@ Task<> Claim::MovePointer(Bytes pointer, JointCommits* joint) {
       co_await backoff.Wait();
       continue;
     }
+    if (joint != nullptr && outcome->applied) {
+      pointer_ = {PointerKey(log_), pointer, outcome->revision};
+      break;
+    }
     CheckOwner(outcome->got.at(0));
     pointer_ = outcome->got.at(1);
   }
