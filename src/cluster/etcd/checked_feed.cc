@@ -8,7 +8,8 @@ void CheckedFeed::AlsoWatch(EtcdGateway& only, size_t member, Revision since) {
   if (second_ && second_member_ == member && second_->Covers(since) && !second_->ended()) {
     return second_->NoteUse();
   }
-  second_ = std::make_shared<EtcdFeed>(only, prefix_, since);
+  // If it stalls, changes are only checked the slow way.
+  second_ = std::make_shared<EtcdFeed>(only, prefix_, since, /*rest=*/30s);
   second_member_ = member;
 }
 

@@ -19,8 +19,8 @@ constexpr Duration kLongestGap = 10s;
 
 }  // namespace
 
-EtcdFeed::EtcdFeed(EtcdGateway& gateway, std::string prefix, Revision since)
-    : gateway_(gateway), prefix_(std::move(prefix)), start_(since), through_(since) {
+EtcdFeed::EtcdFeed(EtcdGateway& gateway, std::string prefix, Revision since, Duration rest)
+    : gateway_(gateway), prefix_(std::move(prefix)), start_(since), rest_(rest), through_(since) {
   scope_.Spawn(Follow());
 }
 
@@ -69,7 +69,7 @@ Task<> EtcdFeed::Follow() {
 Task<> EtcdFeed::FailIfLeftBehind() {
   const std::string request = etcd_json::TransactionRequest({});
   for (Revision due = 0;;) {
-    co_await Sleep(kUsualSilence + gateway_.patience());
+    co_await Sleep(kUsualSilence + gateway_.patience() + rest_);
     if (through_ < due)
       Fail(Fault::kTimeout, "its watch stays at revision {} of {}", through_, due);
     auto reply = co_await Try(gateway_.Post(EtcdGateway::Kind::kRead, "/v3/kv/txn", request));

@@ -13,7 +13,8 @@ class EtcdFeed {
  public:
   using Revision = MetaStore::Revision;
 
-  EtcdFeed(EtcdGateway& gateway, std::string prefix, Revision since);
+  // It asks etcd now and then whether its stream has stalled, and `rest` makes that rarer.
+  EtcdFeed(EtcdGateway& gateway, std::string prefix, Revision since, Duration rest = {});
 
   // Whether it has, or will have, all changes after `since`.
   bool Covers(Revision since) const { return since >= start_ && !Abandoned(); }
@@ -51,6 +52,7 @@ class EtcdFeed {
   EtcdGateway& gateway_;
   const std::string prefix_;
   const Revision start_;
+  const Duration rest_;
   Revision through_;
   Revision stream_start_ = through_;
   Revision last_change_ = 0;

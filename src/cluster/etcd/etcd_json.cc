@@ -41,6 +41,14 @@ json KeysUnder(const std::string& prefix) {
           {"range_end", ToBase64(end.empty() ? unbounded : end)}};
 }
 
+json Gets(const std::vector<std::string>& keys) {
+  json gets = json::array();
+  for (const std::string& key : keys) {
+    gets.push_back({{"request_range", {{"key", ToBase64(key)}}}});
+  }
+  return gets;
+}
+
 template <class Convert>
 auto Parse(BytesView text, Convert convert) {
   try {
@@ -62,10 +70,7 @@ std::string TransactionRequest(const MetaStore::Transaction& transaction) {
                        {"result", "EQUAL"},
                        {"mod_revision", std::to_string(revision)}});
   }
-  json gets = json::array();
-  for (const std::string& key : transaction.get) {
-    gets.push_back({{"request_range", {{"key", ToBase64(key)}}}});
-  }
+  json gets = Gets(transaction.get);
 
   json success = json::array();
   for (const auto& [key, value] : transaction.put) {
@@ -79,6 +84,10 @@ std::string TransactionRequest(const MetaStore::Transaction& transaction) {
     failure.push_back({{"request_delete_range", {{"key", ToBase64("?")}}}});
   }
   return json{{"compare", compare}, {"success", success}, {"failure", failure}}.dump();
+}
+
+std::string PlainReadRequest(const std::vector<std::string>& keys) {
+  return json{{"success", Gets(keys)}}.dump();
 }
 
 MetaStore::Outcome ParseOutcome(const MetaStore::Transaction& transaction, BytesView response) {

@@ -9,6 +9,8 @@
 namespace harbor::etcd_json {
 
 std::string TransactionRequest(const MetaStore::Transaction& transaction);
+// A transaction that only gets, and waits for no disk. Its answer may be of the past.
+std::string PlainReadRequest(const std::vector<std::string>& keys);
 MetaStore::Outcome ParseOutcome(const MetaStore::Transaction& transaction, BytesView response);
 
 std::string RangeRequest(const std::string& prefix);

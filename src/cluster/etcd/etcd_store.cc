@@ -26,6 +26,17 @@ Task<MetaStore::Changes> ReadKeys(EtcdGateway& etcd, std::vector<std::string> ke
   co_return MetaStore::Changes{outcome.revision, std::move(outcome.got)};
 }
 
+// To check a write of that revision. An answer that shows the write is not of the past, so this
+// need not pass through etcd's log.
+Task<MetaStore::Changes> ReadKeysAfterWrite(EtcdGateway& etcd, std::vector<std::string> keys,
+                                            MetaStore::Revision written) {
+  const Bytes response =
+      co_await etcd.Post(Kind::kRead, "/v3/kv/txn", etcd_json::PlainReadRequest(keys));
+  MetaStore::Outcome outcome = etcd_json::ParseOutcome({.get = keys}, response);
+  if (outcome.revision < written) co_return co_await ReadKeys(etcd, std::move(keys));
+  co_return MetaStore::Changes{outcome.revision, std::move(outcome.got)};
+}
+
 Task<MetaStore::Changes> ReadRange(EtcdGateway& etcd, std::string prefix,
                                    size_t* answered_by = nullptr) {
   co_return etcd_json::ParseRange(co_await etcd.Post(Kind::kLargeRead, "/v3/kv/range",
@@ -71,11 +82,15 @@ EtcdStore::~EtcdStore() = default;
 Task<MetaStore::Outcome> EtcdStore::CommitStored(Transaction transaction) {
   const size_t gets = transaction.get.size();
   if (members_.size() > 1) GetOnePut(transaction);
-  const auto read = [&](EtcdGateway& other) { return ReadKeys(other, transaction.get); };
   for (size_t tries = 1;; ++tries) {
     size_t member = 0;
     Outcome outcome = co_await Transact(*gateway_, transaction, &member);
     const Changes answer{outcome.revision, outcome.got};
+    const auto read = [&](EtcdGateway& other) {
+      return outcome.applied && !transaction.put.empty()
+                 ? ReadKeysAfterWrite(other, transaction.get, outcome.revision)
+                 : ReadKeys(other, transaction.get);
+    };
     if (answer.records.empty() || !co_await cross_check_->Refutes(member, answer, read)) {
       outcome.got.resize(gets);
       co_return outcome;
