@@ -97,6 +97,16 @@ def test_weakened_rule_of_recovery_reads_fails(defines):
     assert "as_if_whole fails" in check(f"--model recovery_reads {defines}")
 
 
+def test_changes_that_two_watches_agree_on_are_true_and_whole():
+    assert "no property fails" in check("--model two_watches")
+
+
+@pytest.mark.parametrize("defines, broken", [("SAME_MEMBER", "is_"), ("OLD_STREAM", "is_"),
+                                             ("SUBSET", "is_whole"), ("FURTHEST", "is_whole")])
+def test_weakened_rule_of_two_watches_fails(defines, broken):
+    assert f": {broken}" in check(f"--model two_watches {defines}")
+
+
 @pytest.mark.parametrize("defines", ["N=10", "N=13"])
 def test_a_large_site_keeps_all_holders_through_a_power_cut(defines):
     assert "no property fails" in check(f"--model narrowing {defines}")

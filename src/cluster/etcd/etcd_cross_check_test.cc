@@ -3,9 +3,11 @@
 
 #include <fstream>
 
+#include "cluster/etcd/checked_feed.h"
 #include "cluster/etcd/etcd_gateway.h"
 #include "cluster/etcd/etcd_store.h"
 #include "cluster/members/view.h"
+#include "core/runtime/call_counts.h"
 #include "core/runtime/promise.h"
 #include "core/system/posix_disk.h"
 #include "testkit/fakes/test_etcd.h"
@@ -97,6 +99,20 @@ class DamagedRevision : public testing::Test {
     return view.OwnerOf(kLog).node;
   }
 
+  // Whether watches of these two members agree on the claims so far.
+  bool WatchesAgree(size_t first, size_t second) {
+    EtcdGateway all(loop_, credentials_, etcd_.endpoints());
+    while (all.member() != first) {
+      all.UseNextMember();
+    }
+    EtcdGateway only(all, second);
+    CheckedFeed feed(all, std::string(kViewPrefix), before_claims_);
+    feed.AlsoWatch(only, second, before_claims_);
+    EXPECT_FALSE(loop_.Run(feed.first().ChangesAfter(before_claims_)).value().records.empty());
+    const Duration patience = first != 0 && second != 0 ? 20s : 400ms;
+    return loop_.Run(feed.AwaitAgreement(before_claims_, Now() + patience)).has_value();
+  }
+
   // As logs move their pointers, so that no member's revision stands still.
   Task<> KeepWriting() {
     while (true) {
@@ -140,6 +156,33 @@ TEST_F(DamagedRevision, ShowsAWatchNoClaimThatTheOthersRefused) {
     EXPECT_TRUE(Insist([&] { return Win(sound_, NodeId{1}); }));
   };
   EXPECT_EQ(FirstOwnerSeen(claim_on_each_side), NodeId{1});
+}
+
+TEST_F(DamagedRevision, HasAWatchThatNoSecondWatchBearsOut) {
+  ASSERT_TRUE(Insist([&] { return Win(damaged_, NodeId{2}); }));
+  ASSERT_TRUE(Insist([&] { return Win(sound_, NodeId{1}); }));
+  Create(OwnerKey(LogId{1}), PackMeta(Owner{}));
+  EXPECT_TRUE(WatchesAgree(1, 2));
+  EXPECT_FALSE(WatchesAgree(0, 1));
+  EXPECT_FALSE(WatchesAgree(1, 0));
+  EXPECT_FALSE(WatchesAgree(0, 0));
+}
+
+TEST_F(DamagedRevision, CostsTheWatchesOfSoundMembersNoReadForEachChange) {
+  constexpr uint32_t kChanges = 40;
+  MetaStore::Revision since = before_claims_;
+  uint64_t reads = 0;
+  for (uint32_t log = 0; log < kChanges; ++log) {
+    Create(OwnerKey(LogId{log}), PackMeta(Owner{}));
+    const uint64_t before = CallCounts()["etcd.read"].calls;
+    const auto changes = Insist([&] { return sound_.Watch(std::string(kViewPrefix), since); });
+    reads += CallCounts()["etcd.read"].calls - before;
+    ASSERT_EQ(changes.records.size(), 1);
+    EXPECT_EQ(changes.records[0].key, OwnerKey(LogId{log}));
+    since = changes.through;
+  }
+  // A member that is late may cost one.
+  EXPECT_LT(reads, kChanges / 2);
 }
 
 }  // namespace

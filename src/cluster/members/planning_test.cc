@@ -113,6 +113,29 @@ TEST_F(Planning, MovesOnlyADeadNodesLogsAndDoesNotWaitForIt) {
   EXPECT_EQ(LogsOf("a"), 6);
 }
 
+TEST_F(Planning, ADeadNodesLogsKeepTheirHeirsThroughOtherDeathsAndClaimsInAnyOrder) {
+  view_.members.clear();
+  view_.settings.logs = 400;
+  for (int node = 0; node < 40; ++node) {
+    Join(std::to_string(node));
+    member(std::to_string(node)).address = fmt::format("host{}:{}", node % 10, node);
+  }
+  CarryOut(false);
+  std::map<LogId, NodeId> heirs;
+  for (const char* name : {"17", "7", "37", "27"}) {
+    Member dead = member(name);
+    dead.up = false;
+    view_.Merge({MemberKey(name), PackMeta(dead), ++revision_});
+    const std::vector<Move> plan = PlanMoves(view_, false);
+    for (const Move& move : plan) {
+      EXPECT_EQ(heirs.try_emplace(move.log, move.to).first->second, move.to);
+    }
+    const Move& claimed = plan[plan.size() / 2];
+    view_.Merge({OwnerKey(claimed.log), PackMeta(Owner{claimed.to}), ++revision_});
+  }
+  EXPECT_EQ(heirs.size(), 40);
+}
+
 TEST_F(Planning, HasALeavingNodeLetGoFirst) {
   CarryOut(false);
   member("b").duty = Duty::kDraining;
