@@ -107,7 +107,9 @@ def test_load_awaits_a_former_owner_that_is_up():
             if words == [b"CLUSTER", b"SLOTS"]:
                 return f"*1\r\n*3\r\n:0\r\n:16383\r\n*2\r\n+127.0.0.1\r\n:{owners[-1]}"
             if words == [b"CLUSTER", b"NODES"]:
-                text = "".join(f"id 127.0.0.1:{port}@0 master - 0\n" for port in (former, heir))
+                slots = {owners[-1]: " 0-16383"}
+                text = "".join(f"id 127.0.0.1:{port}@0 master - 0{slots.get(port, '')}\n"
+                               for port in (former, heir))
                 return f"${len(text)}\r\n{text}"
             if words[0] != b"SET":
                 return "-ERR unknown command"

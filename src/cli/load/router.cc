@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
+#include <random>
 #include <sstream>
 
 #include "core/base/slots.h"
@@ -76,6 +78,7 @@ std::vector<SlotRange> Router::ReadMap(Client& client, const std::string& server
     return {{0, kSlots}};
   }
   std::vector<SlotRange> ranges;
+  std::map<std::string, size_t> indexes;
   for (const Reply& item : map.items) {
     const SlotRange range(item.At(0).AsInteger(), item.At(1).AsInteger() + 1);
     if (range.first >= range.end || range.end > kSlots) {
@@ -85,8 +88,10 @@ std::vector<SlotRange> Router::ReadMap(Client& client, const std::string& server
     // A node that has met no other does not know its own host.
     const Bytes& named = node.At(0).text;
     const std::string host = named.empty() ? server.substr(0, server.rfind(':')) : named;
-    const size_t owner = IndexOf(fmt::format("{}:{}", host, node.At(1).AsInteger()));
-    std::fill(owners_.begin() + range.first, owners_.begin() + range.end, owner);
+    const auto [owner, is_new] =
+        indexes.try_emplace(fmt::format("{}:{}", host, node.At(1).AsInteger()));
+    if (is_new) owner->second = IndexOf(owner->first);
+    std::fill(owners_.begin() + range.first, owners_.begin() + range.end, owner->second);
     ranges.push_back(range);
   }
   if (ranges.empty()) Fail(Fault::kUnavailable, "{} has an empty slot map", server);
@@ -95,7 +100,7 @@ std::vector<SlotRange> Router::ReadMap(Client& client, const std::string& server
 }
 
 // A line is "ID ADDRESS@PORT FLAGS ...".
-void Router::ReadWhoIsUp(Client& client, const std::string& server) {
+bool Router::ReadWhoIsUp(Client& client, const std::string& server) {
   const Reply nodes = client.Call(server, {"CLUSTER", "NODES"}, kRefreshPatience);
   std::set<std::string> up;
   std::istringstream lines(nodes.IsError() ? "" : nodes.text);
@@ -104,6 +109,7 @@ void Router::ReadWhoIsUp(Client& client, const std::string& server) {
   }
   const std::lock_guard lock(mutex_);
   up_ = std::move(up);
+  return nodes.IsError() || std::exchange(last_nodes_, nodes.text) != nodes.text;
 }
 
 // A slot map may join neighbouring logs of one owner, so Harbor is asked for its last log.
@@ -142,6 +148,7 @@ bool Router::Follow(uint32_t slot, const Reply& reply) {
   if (!server) return false;
   const std::lock_guard lock(mutex_);
   owners_[slot] = IndexOf(*server);
+  last_nodes_.clear();
   return true;
 }
 
@@ -157,15 +164,18 @@ void Router::RefreshWhenDoubted(std::stop_token stop) {
   // Stay with a server that answers, since each silent one costs a wait, but not for ever: its
   // own view may be stale.
   constexpr int kAsksPerServer = 20;
-  size_t asks = 0;
+  // Many clients would otherwise all ask the same one.
+  size_t asks = std::random_device()() % servers_.size() * kAsksPerServer;
   while (wake_.wait(lock, stop, [this] { return doubted_; }) && !stop.stop_requested()) {
     doubted_ = false;
     const std::string server = servers_[asks++ / kAsksPerServer % servers_.size()];
     lock.unlock();
     try {
-      ReadMap(client, server, kRefreshPatience);
-      ReadWhoIsUp(client, server);
+      // The map of a large site is several times the size of its list of nodes.
+      if (ReadWhoIsUp(client, server)) ReadMap(client, server, kRefreshPatience);
     } catch (const Error&) {
+      const std::lock_guard forgetting(mutex_);
+      last_nodes_.clear();
       asks = (asks + kAsksPerServer - 1) / kAsksPerServer * kAsksPerServer;
     }
     std::this_thread::sleep_for(kRefreshGap);

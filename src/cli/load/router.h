@@ -35,7 +35,8 @@ class Router {
 
  private:
   std::vector<SlotRange> ReadMap(Client& client, const std::string& server, Duration patience);
-  void ReadWhoIsUp(Client& client, const std::string& server);
+  // Yields whether the map may differ from the one that it last read.
+  bool ReadWhoIsUp(Client& client, const std::string& server);
   void FindLogs(Client& client, const std::string& server);
   void RefreshWhenDoubted(std::stop_token stop);
   // Needs the mutex.
@@ -49,6 +50,7 @@ class Router {
   std::vector<std::string> servers_;         // All that were ever named.
   std::vector<uint32_t> owners_;             // By slot, an index into servers_.
   std::optional<std::set<std::string>> up_;  // Empty until it has been read.
+  Bytes last_nodes_;                         // Their list, with their slots, as of the last map.
   bool doubted_ = false;
   std::condition_variable_any wake_;
   std::jthread refresher_;
