@@ -56,9 +56,10 @@ def test_damage_on_all_members_but_one_is_named_and_mended(init_site):
     restart_nodes(site)
     site.wait_serving()
     assert site.client().call("GET", "payment") == b"amount=1000"
-    assert f"has a damaged copy of {SETTINGS}" in logs_of(site)
     wait_until(lambda: all(member.records()[SETTINGS] == sound[SETTINGS] for member in members),
                "the settings to be mended")
+    # If every node chose the sound member, only the scrub has seen the damage.
+    assert f"has a damaged copy of {SETTINGS}" in logs_of(site)
 
 
 @pytest.mark.parametrize("key, word", [(POINTER, b"1000"), (SETTINGS, b"east")])

@@ -206,6 +206,11 @@ TEST_P(LostStreamOfCopies, IsNoticedByAPeerThoughTheLogsOwnHoldersVouchForItsEnd
   Images backup = ImagesOfAll();
   std::erase_if(backup, [&](const auto& one) { return !std::ranges::count(holders, one.first); });
   site().etcd().down = true;
+  // A probe from the standby would make the log store the write, and nothing would be lost.
+  scenario_->intercept = [](const Message& message) {
+    return Fate{.lost = message.method == Probe::kMethod && message.reply == nullptr &&
+                        message.to.site == "primary"};
+  };
   const Position last = WriteToStream();
   scenario_->AwaitWatermark(last);
   scenario_->Owner(site()).machine.LosePower();
