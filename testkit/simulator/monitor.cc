@@ -23,7 +23,10 @@ NodeId NodeAt(Site& site, const std::string& host) {
   return NodeIdOf(host);
 }
 
-bool IsFilled(Node& node) { return node.machine.drive().capacity != sim::Drive::kCapacity; }
+bool MayRefuseWrites(Node& node) {
+  const sim::Drive& drive = node.machine.drive();
+  return drive.capacity != sim::Drive::kCapacity || drive.read_only;
+}
 
 }  // namespace
 
@@ -139,10 +142,11 @@ void Monitor::CheckRebuiltTables(Site& site, LogId log, const DirectoryState& st
     for (size_t i = 0; i < extent.holders.size(); ++i) {
       const Holder& holder = extent.holders[i];
       // A loss of power may have torn the file, which its node mends from the journal at its start.
-      // If it starts with a full disk it mends only what it reads, so the check waits for room.
+      // If it starts with a full or read-only disk it mends only what it reads, so the check waits.
       Node& node = site.node(holder.node);
       if (holder.copy == extent.id || !node.machine.running()) continue;
-      if (IsFilled(node) && (node.core == nullptr || started_full_.contains(&node))) continue;
+      if (MayRefuseWrites(node) && (node.core == nullptr || started_unwritable_.contains(&node)))
+        continue;
       if (!Stored(site, log).rebuilt.insert(holder.copy).second) continue;
       const sim::Drive& drive = node.machine.drive();
       const Bytes copy = drive.SyncedImage().files[PathOf(holder.copy)];
@@ -211,8 +215,8 @@ void Monitor::ExcuseWatermarks(bool excused) {
 }
 
 Task<> Monitor::WatchNode(Site& site, Node& node) {
-  started_full_.erase(&node);
-  if (IsFilled(node)) started_full_.insert(&node);
+  started_unwritable_.erase(&node);
+  if (MayRefuseWrites(node)) started_unwritable_.insert(&node);
   std::map<LogId, std::shared_ptr<ServedLog>> watched;
   Scope watchers;
   while (true) {

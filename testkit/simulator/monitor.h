@@ -58,7 +58,7 @@ class Monitor {
   Deployment& deployment_;
   bool excused_ = false;
   size_t excuses_ = 0;
-  std::set<const Node*> started_full_;  // These may not have replayed their journals.
+  std::set<const Node*> started_unwritable_;  // These may not have replayed their journals.
   std::map<std::pair<std::string, LogId>, StoredLog> stored_;
   std::map<std::string, GrantWatch> grants_;
   // The highest watermark so far, by site and log, and then by peer and owner.
