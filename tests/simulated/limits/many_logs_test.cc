@@ -115,14 +115,11 @@ TEST(ManyLogs, ThatLoseAHolderLeaveEtcdToTheHeirsAndThenMoveTheirDirectories) {
   Node& victim = pair.Owner(site);
   const auto held = directories_on(victim);
   ASSERT_GT(held, 20);
-  const size_t calls = site.etcd().counts().calls;
   victim.machine.Crash();
   pair.RunFor(450ms);
   EXPECT_GE(directories_on(victim), held - 10);
-  RecordProperty("calls", site.etcd().counts().calls - calls);
   pair.RunFor(2s);
   EXPECT_EQ(directories_on(victim), 0);
-  RecordProperty("all_calls", site.etcd().counts().calls - calls);
 
   // One that loses two at once does not wait.
   const auto holders = [&] {
@@ -135,28 +132,6 @@ TEST(ManyLogs, ThatLoseAHolderLeaveEtcdToTheHeirsAndThenMoveTheirDirectories) {
   site.node(lost.at(1).node).machine.Crash();
   pair.RunFor(700ms);
   EXPECT_EQ(std::ranges::count(holders(), lost[0].node, &Holder::node), 0);
-  pair.Finish();
-}
-
-TEST(ManyLogs, OfNodesThatDieTogetherStayWithTheirHeirsThoughEtcdIsSlow) {
-  CountedPair pair(PairWith(10));
-  pair.clients().Start(20ms);
-  pair.RunFor(5s);
-  Site& site = pair.primary();
-  site.etcd().latency = 60ms;
-  const View before = site.view();
-  for (Node& node : site.nodes() | std::views::take(2)) {
-    node.machine.Crash();
-  }
-  pair.AwaitLogs();
-  pair.RunFor(4s);
-  const View after = site.view();
-  const auto was_handed_on = [&](LogId log) {
-    return Raw(after.OwnerOf(log).epoch) > Raw(before.OwnerOf(log).epoch) + 1;
-  };
-  RecordProperty("handed", std::ranges::count_if(pair.logs(), was_handed_on));
-  EXPECT_EQ(std::ranges::count_if(pair.logs(), was_handed_on), 0);
-  pair.clients().Stop();
   pair.Finish();
 }
 

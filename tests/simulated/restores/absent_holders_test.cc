@@ -119,9 +119,19 @@ TEST_F(AbsentHolders, AreAwaitedAfterEtcdIsRestored) {
 }
 
 TEST_F(AbsentHolders, AreAwaitedIfTooFewOthersAreLeftToDecodeTheirDirectory) {
-  Start(QuietSite({4, 2}, 24));
+  Start(InOwnStripes(QuietSite({4, 2}, 24)));
   const Position last = RestoreEtcdWithTrueHoldersOff(/*but=*/3);
   ExpectToAwaitNodes();
+  ExpectAllAfterAForcedRecover("etcd is older than the disks", last);
+}
+
+// A stream either waits for them too, or has lost blocks with the disks that went back.
+TEST_F(AbsentHolders, KeepALogWithStreamsClosedIfTooFewOthersAreLeftToDecodeTheirDirectory) {
+  Plan plan = QuietSite({4, 2}, 24);
+  plan.options.open_log.landing_bytes = LogOptions().landing_bytes;
+  Start(plan);
+  const Position last = RestoreEtcdWithTrueHoldersOff(/*but=*/3);
+  ExpectClosed("its landing streams are not open");
   ExpectAllAfterAForcedRecover("etcd is older than the disks", last);
 }
 
