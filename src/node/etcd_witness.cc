@@ -127,8 +127,12 @@ Task<> EtcdWitness::KeepChecking() {
   const View& view = cluster_.view();
   const bool was_marked = IsMarkedAsRestored(view);
   const auto is_overruled = [&] { return !was_marked && !knows_more_ && IsMarkedAsRestored(view); };
-  const std::string own_key = MemberKey(cluster_.NameOf(cluster_.self()));
-  MetaStore::Revision own_revision = view.RevisionOf(own_key);
+  // It changes whenever this node is marked down or up.
+  const auto own_spell = [&] {
+    const Member& self = *view.Find(cluster_.self());
+    return std::pair(self.up, self.since_ms);
+  };
+  auto checked_spell = own_spell();
   // A restored etcd's revision may catch up before the watch is back, which then shows nothing.
   uint64_t reconnections = follower_.reconnections();
   const auto has_news = [&] {
@@ -147,13 +151,13 @@ Task<> EtcdWitness::KeepChecking() {
     if (!IsFollowing()) continue;
     reconnections = follower_.reconnections();
     // A node that was marked down may have been away for longer than etcd keeps its past.
-    const MetaStore::Revision revision = view.RevisionOf(own_key);
+    const auto spell = own_spell();
     const bool saw_mark = is_overruled();
-    const auto occasion = revision == own_revision ? Occasion::kRoutine : Occasion::kAfterAbsence;
+    const auto occasion = spell == checked_spell ? Occasion::kRoutine : Occasion::kAfterAbsence;
     checked = co_await Try(Check(view, occasion));
     if (saw_mark && !knows_more_)
       Fail(Fault::kUnavailable, "etcd is older than what another node has seen");
-    if (checked.ok()) own_revision = revision;
+    if (checked.ok()) checked_spell = spell;
     noted_.Notify();
   }
 }
