@@ -1,0 +1,37 @@
+# A failover with ten logs a node waited for etcd
+
+**Problem.** [At a tenth of the size](fleet-runs.md) with 410 logs, a killed server cost 1.6 s of lag and a silent machine 3.3 s. A takeover took 120 ms in a quiet second, and 500 to 2,000 in those.
+etcd logged hundreds of slow reads meanwhile. Harbor's own logs did not say which step waited, so a takeover now logs the time of each.
+On one busy machine with 30 + 18 nodes and 300 logs, the claim and the move of the pointer took 200 to 600 ms each at the median, and all other steps together 160 to 440.
+
+## What etcd was doing
+
+| What | Change | By itself |
+| --- | --- | --- |
+| Each of 24 roots checked each batch of changes by asking a second member for all changes since the last. etcd reads every key of the view for that. | A root watches two members, and accepts what both report. It asks the old way only if they do not agree in time, or after 5 s without a change. | A change costs no read, and no round trip. |
+| Because of those reads, batches came 0.1 ms apart for each record after the first eight. With 4,096 logs that is 450 ms, which a log's heir would wait to hear of its stream's heir. | A burst has 32 batches, 8 µs apart for each record. The steady pace stays, since each batch still makes every node plan. | 36 ms at that size, by arithmetic. |
+| A [gatherer's](marks.md) transaction of 256 marks read 512 records back, twice. Its senders mostly went on to write alone as well: on separate machines, 363 requests to gatherers in a quiet 10 s came with 308 writes. | The gatherer's transaction reads no mark's records back. A sender that writes alone still does. | Writes fell from about 37 a second to 3, and etcd's CPU from 0.83 of a core to 0.46. One run each, on the busy machine. |
+| The check of a write went through etcd's log, so each mark of a death, claim and move of a pointer waited for two rounds of syncs. | After a write that was applied, the check is a plain read. If that is older than the write, it is repeated through the log. | Half of the log's entries for writes. Not timed alone. |
+| Each log with the dead node among its directory's holders proved its ownership and moved its pointer within 250 ms. They are five times as many as the node's own logs on `3x`, and fifteen times on `rs(10,4)`. | On a node with many logs they wait 1 to 2 s, if only one holder is gone and an extra one is left. A node's logs share one proof. | In the simulator, with 12 nodes and 120 logs: 123 calls in the first 450 ms became 48. |
+| A node read the whole view again after any change to its own record, such as being warmed up or shunned. The reason for that read applies only to one that was marked down. | Only such a node reads it. | A simulated restart of 240 nodes read 13,954 records, not 19,738. |
+
+**The invariant of a watch** is as before: each record that a node learns was reported by two members, and it learns each key's last change up to the revision that it is through.
+`two_watches.pml` checks that, and fails for four weaker rules. The simulator's etcd has no streams, so `DamagedRevision.*` tests it on real members.
+
+**A mark** keeps all of its conditions. "Applied" shows that the owner's record and the pointer had the expected revisions, and a second member still bears one of the transaction's writes out.
+
+**What the directories' wait costs.** For up to 2 s a directory has one holder fewer, though still more than k+m. So three deaths among its holders within that time now count as simultaneous, and its takeover may wait for one of them. No rule of takeover changed, and `takeover.pml` has no times.
+
+## Heirs that shifted
+
+After the silent machine, one heir got four logs and seven logs were handed on. **The guess was that the plan shifts as claims land. It does not,** in whatever order they land.
+It shifted with each further death, since the logs of all dead nodes were dealt out by their numbers. A machine's nodes are marked down one by one, and heirs kept the claims that they had begun under each plan.
+Logs are now dealt out in the order in which their owners left. With two of 12 simulated nodes killed and a slow etcd, the logs that were handed on fell from 3 to 1, with the directories' wait.
+
+## Not built
+
+| Option | Against |
+| --- | --- |
+| Checking only the changed keys | It would miss a change that the first member left out. |
+| Spreading a shunned node's logs over nodes that are not the lightest | In a restart at full size, a node that got 11 logs from one other had none before. Rebalancing would have given it 20 a second later, so each log would move twice. |
+| Storing a log's former owner, so that the plan can ignore claims | It is a new stored field, and claims were not the cause. |
