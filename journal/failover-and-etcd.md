@@ -14,6 +14,7 @@ On one busy machine with 30 + 18 nodes and 300 logs, the claim and the move of t
 | The check of a write went through etcd's log, so each mark of a death, claim and move of a pointer waited for two rounds of syncs. | After a write that was applied, the check is a plain read. If that is older than the write, it is repeated through the log. | Half of the log's entries for writes. Not timed alone. |
 | Each log with the dead node among its directory's holders proved its ownership and moved its pointer within 250 ms. They are five times as many as the node's own logs on `3x`, and fifteen times on `rs(10,4)`. | On a node with many logs they wait 1 to 2 s, if only one holder is gone and an extra one is left. A node's logs share one proof. | In the simulator, with 12 nodes and 120 logs: 123 calls in the first 450 ms became 48. |
 | A node read the whole view again after any change to its own record, such as being warmed up or shunned. The reason for that read applies only to one that was marked down. | Only such a node reads it. | A simulated restart of 240 nodes read 13,954 records, not 19,738. |
+| Each relay gathered requests for the view for 100 ms, so those from deeper in the tree just missed their root's round, and made another. | An idle relay below the roots gathers for 20 ms. Doing so in every round made more reads under steady asking. | A simulated start of 240 nodes read 3,867 records, not 5,665. One seed. |
 
 **The invariant of a watch** is as before: each record that a node learns was reported by two members, and it learns each key's last change up to the revision that it is through.
 `two_watches.pml` checks that, and fails for four weaker rules. The simulator's etcd has no streams, so `DamagedRevision.*` tests it on real members.

@@ -12,6 +12,8 @@ using Record = MetaStore::Record;
 
 // How long a round waits for more requests.
 constexpr Duration kViewGathering = 100ms;
+// Shorter, so that what a relay passes up joins the round that its fellows have begun at the root.
+constexpr Duration kFirstGatheringBelowRoot = 20ms;
 constexpr Duration kMemoryGathering = 250ms;
 // When a site starts, a relay may be a moment behind. A refused connection costs next to nothing.
 constexpr size_t kRelayTries = 8;
@@ -124,11 +126,13 @@ Task<Bytes> EtcdRelay::Answer(ReadViewAfresh /*request*/) {
   const std::unique_ptr<EtcdRelay, void (*)(EtcdRelay*)> leave(this, [](EtcdRelay* relay) {
     if (--relay->readers_ == 0) Bytes().swap(relay->view_);
   });
+  if (readers_ == 1 && !uplink_.IsRoot()) view_rounds_.set_gathering(kFirstGatheringBelowRoot);
   co_await view_rounds_.Join();
   co_return view_;
 }
 
 Task<> EtcdRelay::ReadForAll() {
+  view_rounds_.set_gathering(kViewGathering);
   std::optional<Bytes> relayed = co_await AskRelaysForView();
   view_ = relayed ? std::move(*relayed) : co_await ReadFromEtcd();
 }

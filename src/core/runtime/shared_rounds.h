@@ -14,6 +14,8 @@ class SharedRounds {
     scope_.Spawn(Run());
   }
 
+  void set_gathering(Duration gathering) { gathering_ = gathering; }
+
   Task<> Join() {
     const Future<> outcome = waiting_.emplace_back();
     asked_.Notify();
