@@ -4,6 +4,8 @@
 etcd logged hundreds of slow reads meanwhile. Harbor's own logs did not say which step waited, so a takeover now logs the time of each.
 On one busy machine with 30 + 18 nodes and 300 logs, the claim and the move of the pointer took 200 to 600 ms each at the median, and all other steps together 160 to 440.
 
+**Result: etcd's work in a failover is halved. On one machine the lag fell little, and misses its targets.**
+
 ## What etcd was doing
 
 | What | Change | By itself |
@@ -29,10 +31,27 @@ After the silent machine, one heir got four logs and seven logs were handed on. 
 It shifted with each further death, since the logs of all dead nodes were dealt out by their numbers. A machine's nodes are marked down one by one, and heirs kept the claims that they had begun under each plan.
 Logs are now dealt out in the order in which their owners left. With two of 12 simulated nodes killed and a slow etcd, the logs that were handed on fell from 3 to 1, with the directories' wait.
 
+## On one machine
+
+40 + 18 nodes with 410 logs took 20,000 writes a second on 16 cores, and each packet was delayed by 1 ms. Each build ran three times, with three kills and then a pause of three nodes.
+
+| Seconds of etcd's CPU in 3 s | Before | Two watches | And bursts, heirs and directories | And marks and plain checks |
+| --- | ---: | ---: | ---: | ---: |
+| With no log moving | 2.4 to 3.4 | 2.4 to 3.6 | 3.3 to 3.4 | 1.0 to 1.8 |
+| After a kill: the median of nine | 4.6 | 4.4 | 4.4 | 2.6 |
+| Worst lag after each kill of the first run, ms | 1,021; 1,069; 757 | 968; 941; 1,039 | 898; 769; 672 | 909; 843; 883 |
+| The same after its pause | 2,552 | 2,704 | 2,080 | 2,721 |
+
+**The other runs' lags are void.** The driver read every node's counters before each fault, which made the faults up to 3 s late for their windows. The machine was overloaded too, with a load of 30 to 60 on its 32 cores.
+A claim and a move of the pointer still took 80 to 150 ms each.
+
+**A wrong guess:** that the scans were most of etcd's work, since they filled its log. With 410 logs the marks were, and the scans mostly waited. Scans grow with the logs and marks do not, but no failover with 4,096 logs was run here.
+
 ## Not built
 
 | Option | Against |
 | --- | --- |
 | Checking only the changed keys | It would miss a change that the first member left out. |
 | Spreading a shunned node's logs over nodes that are not the lightest | In a restart at full size, a node that got 11 logs from one other had none before. Rebalancing would have given it 20 a second later, so each log would move twice. |
+| Counting a claim under an earlier plan against its heir's share | It was written, and took the last handoff out of that simulation. The third column above includes it. It missed the release. |
 | Storing a log's former owner, so that the plan can ignore claims | It is a new stored field, and claims were not the cause. |
