@@ -78,7 +78,9 @@ class RunningCore final : public Core {
 
     clock_keeper_.emplace(cluster_, server_, surroundings_.disk, options_.boot);
     const auto lag = [this] { return host_ ? host_->active_lag() : Duration{}; };
-    health_.emplace(cluster_, server_, pulse_, detector_, *store_, surroundings_, lag, options_);
+    const auto serves = [this](LogId log) { return host_ && host_->Find(log) != nullptr; };
+    health_.emplace(cluster_, server_, pulse_, detector_, *store_, surroundings_, lag, serves,
+                    options_);
     server_.Handle<News>([this](News news) { return HearNews(cluster_, std::move(news)); });
     server_.Handle<Witness>([this](Witness request) { return detector_.Testify(request); });
     repairer_ = Repairer::Create(cluster_, server_, *store_, lag, options_.repair);

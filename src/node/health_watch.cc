@@ -65,13 +65,14 @@ Task<T> Ready(T value) {
 HealthWatch::HealthWatch(Cluster& cluster, RpcServer& server, Pulse& pulse,
                          const Detector& detector, BlockStore& store,
                          const Surroundings& surroundings, std::function<Duration()> lag,
-                         const CoreOptions& options)
+                         std::function<bool(LogId)> serves, const CoreOptions& options)
     : cluster_(cluster),
       pulse_(pulse),
       detector_(detector),
       store_(store),
       surroundings_(surroundings),
       lag_(std::move(lag)),
+      serves_(std::move(serves)),
       options_(options),
       speed_(cluster, server, surroundings.measure_speed) {
   server.Handle<GetDelays>([this](GetDelays) { return Ready(Report()); });
@@ -123,6 +124,10 @@ Task<> HealthWatch::TakeSamples() {
 Delays HealthWatch::Report() const {
   Delays delays = delays_;
   delays.cpu_quota_us = std::llround(surroundings_.cpu_quota().value_or(0) * (kSamplePeriod / 1us));
+  for (uint32_t log = 0; log < cluster_.settings().logs && !delays.opens_logs; ++log) {
+    delays.opens_logs =
+        cluster_.view().OwnerOf(LogId{log}).node == cluster_.self() && !serves_(LogId{log});
+  }
   return delays;
 }
 

@@ -37,7 +37,7 @@ class HealthWatch {
  public:
   HealthWatch(Cluster& cluster, RpcServer& server, Pulse& pulse, const Detector& detector,
               BlockStore& store, const Surroundings& surroundings, std::function<Duration()> lag,
-              const CoreOptions& options);
+              std::function<bool(LogId)> serves, const CoreOptions& options);
 
   // Never ends. The view must be filled.
   Task<> Run();
@@ -80,6 +80,7 @@ class HealthWatch {
   BlockStore& store_;
   const Surroundings& surroundings_;
   const std::function<Duration()> lag_;  // The worst of its logs.
+  const std::function<bool(LogId)> serves_;
   const CoreOptions& options_;
   Delays delays_;
   Precedents precedents_{delays_};

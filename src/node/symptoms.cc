@@ -75,7 +75,8 @@ bool Meets(const Rule& rule, Symptom symptom, Duration floor, const Delays& own,
            std::span<const FellowDelays> fellows) {
   const Duration delay = own.Reached(symptom, rule.own_count, rule.latest);
   const size_t better = std::ranges::count_if(fellows, [&](const FellowDelays& fellow) {
-    if (!fellow) return false;
+    // While most nodes are opening logs, as at a start, a move only adds one more opening.
+    if (!fellow || fellow->opens_logs) return false;
     const Duration fault = delay - DueToWork(rule, symptom, own, *fellow);
     const Duration bar = fault / rule.factor;
     // When noise sets in on all disks, their quiet past says nothing.

@@ -33,13 +33,14 @@ struct Delays {
   uint64_t backlogs = 0;  // A bit for each period in which work was piled up for its logs.
   Work work;
   int64_t cpu_quota_us = 0;  // For each period. 0 if there is no limit.
+  bool opens_logs = false;   // It owns a log that it does not serve yet.
 
   void Add(Symptom symptom, Duration delay) { longest[symptom].Add(delay); }
   void AddBacklog(bool had_one) { backlogs = backlogs << 1 | (had_one ? 1 : 0); }
   // Whether `count` of the `latest` periods had one.
   bool Saturated(size_t count, size_t latest) const;
   Duration Reached(Symptom symptom, size_t count, size_t latest) const;
-  HARBOR_FIELDS(longest, core_waits, backlogs, work, cpu_quota_us);
+  HARBOR_FIELDS(longest, core_waits, backlogs, work, cpu_quota_us, opens_logs);
 };
 
 // A fellow's delays. Empty if it did not answer, which counts as slow.

@@ -21,6 +21,24 @@ TEST(Symptoms, WaitingForCoresStandsOutOnlyIfFellowsHaveSomeToSpare) {
   EXPECT_TRUE(stands_out(1ms, 1ms));
 }
 
+TEST(Symptoms, NoDiskStandsOutWhileMostFellowsAreOpeningLogs) {
+  const auto stands_out = [](size_t opening) {
+    Delays own;
+    Delays quick;
+    for (int period = 0; period < 16; ++period) {
+      own.Add(Symptom::kDisk, 1s);
+      quick.Add(Symptom::kDisk, 1ms);
+    }
+    std::vector<FellowDelays> fellows(7, quick);
+    for (size_t i = 0; i < opening; ++i) {
+      fellows[i]->opens_logs = true;
+    }
+    return StandsOut(Symptom::kDisk, 40ms, own, fellows);
+  };
+  EXPECT_TRUE(stands_out(3));
+  EXPECT_FALSE(stands_out(4));
+}
+
 TEST(Symptoms, ALullAmongNoisyFellowsMakesNoNodeStandOut) {
   const auto stands_out = [](Duration fellows_before) {
     Delays own;
