@@ -24,8 +24,39 @@ So a fellow that is opening logs no longer counts as one that would do a node's 
 
 These questions were written beforehand, for a cluster of the same size as [the earlier ones](#a-tenth-of-the-size-with-shared-streams). One machine did not predict the answers then.
 
-1. Failovers wait less for etcd, and planned moves are paced. Do 410 logs now meet the aims for lag?
+1. Failovers [wait less for etcd](failover-and-etcd.md), and planned moves are paced. Do 410 logs now meet the aims for lag?
 2. With one log a node, is the new build now ahead of 05096af in lag and in the fill, with the default memory on both?
+
+One run each of 150 s, on the same machines and in this order, with 200,000 mixed requests a second. The new build was 205779a with the changes to failover and to planned moves, before they were merged. The writes were not read back.
+
+| Milliseconds, unless stated | New, 410 logs | New, 40 logs | 05096af, 40 logs | Aim |
+| --- | ---: | ---: | ---: | ---: |
+| Worst log's lag: p50, p99 | 120, 918 | 74, 156 | 74, 207 | p99 200 |
+| Its p99 before any fault | 1,114 | 102 | 115 | |
+| Write p99 | 311 | 67 | 74 | 50 |
+| Worst lag when a DR machine is lost; goes silent | 1,163; 1,093 | 215; 153 | 226; 100 | 250 |
+| When a primary server is killed, twice | 716, 563 | 420, 286 | 440, 655 | 400 |
+| When a primary machine goes silent | 1,116 | 789 | 901 | 800 |
+| Server CPU a request, µs | 105 | 76 | 98 | 50 |
+| The unpaced fill, s: accounts; writes | 15; 20 | 26; 29 | 13; 28 | |
+| Stolen CPU, %: the median host; the worst | 4; 26 | 3; 15 | 5; 19 | |
+
+1. **No.** The p99 fell from 2,470 ms, on other machines, and failovers on the primary take less than half as long. But any event moves 10 to 40 logs at once, and the median second still peaks near 200 ms.
+2. **In lag, yes, by this one run.** Small writes now fill as fast as on 05096af. The accounts, which are opened 100 to a request, took twice as long. That was not traced.
+
+The machines were held for 17 minutes, which is 25 core-hours. They were idle for the last four.
+
+## The full size
+
+Written beforehand. With one log a node, which is the default, the tenth met the aims for lag but for one kill of 420 ms. It missed those for write p99 and CPU, and the full size will too.
+With ten logs a node it missed the lag by far, so ten times the machines would add nothing, and 4,096 logs are not run under load.
+A tenth cannot answer the following: on 0.2.0, its lag was a third of the full size's, and its takeovers were twice as quick.
+
+1. Does the worst of 400 logs stay within 200 ms through the schedule, on at most 700 cores?
+2. Do those machines carry 4 million requests a second for a minute, with a DR machine lost?
+3. After a cut link, real losses of power and a disaster under load, does DR hold every covered write, and how well does it carry the load?
+
+The cluster has 100 machines of 4 cores for the primary, 100 of 3 for DR, and 16 of 4 for clients.
 
 ## A tenth of the size, with shared streams
 
