@@ -4,7 +4,7 @@
 etcd logged hundreds of slow reads meanwhile. Harbor's own logs did not say which step waited, so a takeover now logs the time of each.
 On one busy machine with 30 + 18 nodes and 300 logs, the claim and the move of the pointer took 200 to 600 ms each at the median, and all other steps together 160 to 440.
 
-**Result: etcd's work in a failover is halved. On one machine the lag fell little, and misses its targets.**
+**Result: etcd's work in a failover is halved. On separate machines a kill's lag more than halved, and on one machine it fell little. It still misses its targets.**
 
 ## What etcd was doing
 
@@ -46,6 +46,27 @@ Logs are now dealt out in the order in which their owners left. With two of 12 s
 A claim and a move of the pointer still took 80 to 150 ms each.
 
 **A wrong guess:** that the scans were most of etcd's work, since they filled its log. With 410 logs the marks were, and the scans mostly waited. Scans grow with the logs and marks do not, but no failover with 4,096 logs was run here.
+
+## On separate machines
+
+One run at a tenth of the size had these changes together with those to planned handoffs and to the load generator, on other machines than before. So it does not say what each gave.
+The load generator now asks a server of its own choice for the slot map, and only when the list of nodes has changed.
+
+| Worst lag, ms | Before | After | Aim |
+| --- | ---: | ---: | ---: |
+| A primary server is killed | 1,622 | 716 and 563 | 400 |
+| A primary machine goes silent | 3,342 | 1,116 | 800 |
+| A DR machine is lost | 259 | 499, 632 and 1,163 | 250 |
+| A DR machine goes silent | 1,599 | 1,093 | 250 |
+
+These are of the three seconds after each fault. The causes are read from the steps and stages, and no single write was traced.
+
+- **On the primary, etcd is still about half of a takeover.** At the median a claim took 67 to 120 ms, and the pointer 41 to 85. The first kill also took a stream, whose takeover its logs awaited for 200 ms. After the silent machine no log was handed on.
+- **Two of DR's losses took a lander.** Its stream opened 0.7 s after the fault. At the worse one, most primary nodes had a trip to a lander of over 500 ms within those ten seconds. Why the second stream did not hide that is not explained, and neither is the loss of 632 ms.
+- **The two worst faults of DR met planned handoffs on the primary.** A new owner's first batch begins a term, which only the sink can take, after it has collected from both streams. So that log waits for DR's whole takeover.
+  While the DR machine was silent, two of the logs that moved had their sinks on it, and only their heir had slow trips. At the loss of 1,163 ms, again only the node that was receiving logs had a sink's trip of over 1 s.
+  The handoffs went to a server that had returned 5 s earlier. Holding them back while a log's sink is late would avoid some of this, and was not built.
+- **A takeover on DR takes 0.4 to 1 s.** The tail and the new directory took 220 to 320 ms at the median, probably because nearly every log opens a new extent in that second. Only the directories wait for the heirs.
 
 ## Not built
 
