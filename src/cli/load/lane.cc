@@ -37,6 +37,19 @@ void OwnerLink::Tend(bool waiting) {
 }
 
 void OwnerLink::Connect() {
+  const Router& router = place_.router;
+  Join(place_.lines.To(place_.io, router.credentials(), router.Owner(slot_), channel_));
+}
+
+void OwnerLink::Share(uint32_t channel) {
+  if (channel_ || connection() == nullptr) return;
+  std::shared_ptr<Line> shared = place_.lines.Share(line_, channel);
+  if (!shared->connection().ready()) return;
+  channel_ = channel;
+  Join(std::move(shared));
+}
+
+void OwnerLink::Join(std::shared_ptr<Line> line) {
   heard_ = Now();
   sender_ = std::make_shared<Line::Sender>();
   sender_->on_replies = [this](std::span<Reply> replies) {
@@ -45,8 +58,7 @@ void OwnerLink::Connect() {
   };
   sender_->on_failure = [this](const Error& error) { Lose(error); };
   sender_->on_sent = handlers_.on_sent;
-  const Router& router = place_.router;
-  line_ = place_.lines.To(place_.io, router.credentials(), router.Owner(slot_), channel_);
+  line_ = std::move(line);
   line_->Join(sender_);
 }
 

@@ -46,14 +46,19 @@ class OwnerLink {
   void Send(size_t commands);
   // Connects again, after a pause, to where this error reply points.
   void Redirect(const Reply& error);
+  // Goes over to that channel's connection, if it is ready. No reply may be due.
+  void Share(uint32_t channel);
+  // Its next connection will be its own.
+  void StopSharing() { channel_.reset(); }
 
  private:
   void Connect();
+  void Join(std::shared_ptr<Line> line);
   void Lose(const Error& error);
 
   Workplace& place_;
   const uint32_t slot_;
-  const Lines::Channel channel_;
+  Lines::Channel channel_;
   const Handlers handlers_;
   std::shared_ptr<Line> line_;
   std::shared_ptr<Line::Sender> sender_;  // Set with the line.

@@ -61,6 +61,13 @@ std::shared_ptr<Line> Lines::To(boost::asio::io_context& io, const Credentials& 
   return line;
 }
 
+std::shared_ptr<Line> Lines::Share(std::shared_ptr<Line> own, uint32_t channel) {
+  std::weak_ptr<Line>& known = shared_[{own->connection().address(), channel}];
+  if (std::shared_ptr<Line> line = known.lock(); line && !line->failed()) return line;
+  known = own;
+  return own;
+}
+
 void Lines::Flush() {
   for (const auto& [to, known] : shared_) {
     if (const std::shared_ptr<Line> line = known.lock()) line->connection().Flush();

@@ -47,6 +47,9 @@ class Lines {
 
   std::shared_ptr<Line> To(boost::asio::io_context& io, const Credentials& credentials,
                            std::string address, Channel channel);
+  // The channel's line to the same server, in place of a sender's own. If there is none, `own`
+  // becomes that.
+  std::shared_ptr<Line> Share(std::shared_ptr<Line> own, uint32_t channel);
   // Sends what the shared ones have gathered.
   void Flush();
 

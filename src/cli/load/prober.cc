@@ -8,6 +8,9 @@ namespace {
 using Counts = PositionSamples::Counts;
 
 // A connection with at most one probe under way, which is about the writes acknowledged before it.
+//
+// A server keeps a probe waiting while its log opens, and replies come in order. So a probe shares
+// a connection only once that server has answered it, or the server's other logs would seem to lag.
 class Probe {
  public:
   using OnAnswer = std::function<void(const Reply&, Counts)>;
@@ -15,11 +18,15 @@ class Probe {
   Probe(Workplace& place, uint32_t slot, Lines::Channel channel, OnAnswer on_answer)
       : place_(place),
         on_answer_(std::move(on_answer)),
+        channel_(channel),
         link_(place, slot, channel,
               {.on_replies = [this](std::span<Reply> replies) { OnReplies(replies); },
-               .on_lost = [this] { replies_due_ = 0; }}) {}
+               .on_lost = [this] { OnLost(); }}) {}
 
-  void Tend() { link_.Tend(replies_due_ > 0); }
+  void Tend() {
+    link_.Tend(replies_due_ > 0);
+    if (channel_ && is_served_ && replies_due_ == 0) link_.Share(*channel_);
+  }
   bool free() { return replies_due_ == 0 && link_.connection(); }
 
   void Send(const std::vector<Command>& commands, const std::vector<Coverage*>& lanes) {
@@ -39,10 +46,16 @@ class Probe {
     for (const Reply& reply : replies) {
       if (reply.IsError()) return OnError(reply);
       if (--replies_due_ == 0) {
-        answered_ = true;
+        answered_ = is_served_ = true;
         return on_answer_(reply, std::move(acknowledged_));
       }
     }
+  }
+
+  void OnLost() {
+    replies_due_ = 0;
+    is_served_ = false;
+    link_.StopSharing();
   }
 
   void OnError(const Reply& reply) {
@@ -57,9 +70,11 @@ class Probe {
 
   Workplace& place_;
   const OnAnswer on_answer_;
+  const Lines::Channel channel_;
   OwnerLink link_;
   size_t replies_due_ = 0;
   bool answered_ = false;
+  bool is_served_ = false;  // The present server has answered.
   Counts acknowledged_;
 };
 
