@@ -1,5 +1,6 @@
 #include "log/directory/log_context.h"
 
+#include "cluster/members/landing_streams.h"
 #include "cluster/members/placement.h"
 #include "core/base/checksum.h"
 #include "log/directory/narrowing.h"
@@ -37,7 +38,9 @@ uint64_t SeedForIds(const Cluster& cluster) {
 Task<std::unique_ptr<ExtentWriter>> LogContext::OpenExtent(
     StreamKind kind, std::vector<NodeId> avoid, std::function<Bytes(const Extent&)> first_stripe) {
   // An extra whole copy is a third of a commit's messages. Extra parity is too cheap to wait for.
-  const bool hands_over = kind == StreamKind::kLog && cluster.settings().code.k == 1;
+  // So is a landing stream's copy, since many nodes share its cost. See journal/noisy-hosts.md.
+  const bool hands_over =
+      kind == StreamKind::kLog && cluster.settings().code.k == 1 && !IsLandingStream(claim.log());
   const FeedOptions feeding{
       Priority::kCommit, options.slow_holder,
       hands_over ? std::min(options.hand_over_after, options.slow_holder / 2) : 0s};

@@ -33,5 +33,25 @@ TEST(StandingBy, AScrubFindsRotInTheExtraCopy) {
   scenario.Finish();
 }
 
+TEST(StandingBy, IsNotForTheHoldersOfALandingStream) {
+  Plan plan = QuietSite({1, 2}, 7);
+  if (plan.options.open_log.landing_bytes == 0) GTEST_SKIP();
+  plan.options.open_log.hand_over_after = 100ms;
+  Scenario scenario(plan);
+  scenario.RunFor(10s);
+  scenario.Write(3);
+  for (Node& late : scenario.primary().nodes()) {
+    scenario.RunFor(3s);
+    scenario.intercept = [&late](const Scenario::Message& message) {
+      const bool is_late = AppendsEntries(message) && message.to.name == late.name();
+      return Scenario::Fate{.delay = is_late ? 80ms : 0ms};
+    };
+    const Instant began = Now();
+    scenario.Write();
+    EXPECT_LT((Now() - began) / 1ms, 50) << late.name();
+  }
+  scenario.Finish();
+}
+
 }  // namespace
 }  // namespace harbor::simulate
