@@ -104,10 +104,14 @@ std::vector<Move> PlanOwners(const View& view, const FitOwners& fit,
   if (fit.nodes().empty()) return {};
   std::vector<Move> moves;
   Crowding crowding(view, fit);
+  // A shared stream outweighs all the others, or PlanStreamSpread might soon move it again.
+  const auto weight = [unshared = StreamAt(SharedCount(view))](LogId stream) {
+    return stream < unshared ? int{kMostStreams} : 1;
+  };
   for (const LogId stream : streams) {
     const Member* owner = view.Find(view.OwnerOf(stream).node);
     if (owner != nullptr && fit.MayKeep(*owner)) {
-      crowding.Add(*owner, 1);
+      crowding.Add(*owner, weight(stream));
     } else {
       moves.push_back({stream, owner != nullptr && owner->Alive() ? owner->id() : NodeId{}});
     }
@@ -115,7 +119,7 @@ std::vector<Move> PlanOwners(const View& view, const FitOwners& fit,
   for (Move& move : moves) {
     const Member& heir = crowding.Emptiest();
     move.to = heir.id();
-    crowding.Add(heir, 1);
+    crowding.Add(heir, weight(move.log));
   }
   return moves;
 }

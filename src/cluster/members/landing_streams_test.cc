@@ -110,6 +110,19 @@ TEST_F(LandingStreams, BusyNodesGetTheirOwnAndLaterOnesTakeThoseOver) {
   }
 }
 
+// A burst of writes leaves a stream on every node.
+TEST_F(LandingStreams, ASharedOneMovesOnlyOnceAmongUnusedOnes) {
+  Start(40, 410);
+  for (const bool busy : {true, false}) {
+    for (auto& [node, member] : view_.members) {
+      member.busy = busy;
+    }
+    CarryOut();
+  }
+  view_.members.at(FirstLanderOf(Node(0))).up = false;
+  EXPECT_EQ(CarryOut(), 1);
+}
+
 TEST_F(LandingStreams, ANodesTwoEndOnDifferentMachines) {
   // The last has more streams than machines.
   for (const auto& [nodes, machines] : {std::pair(3, 3), {12, 4}, {64, 64}, {180, 5}}) {
