@@ -7,6 +7,7 @@
 
 #include "cluster/members/health.h"
 #include "cluster/members/landing_streams.h"
+#include "cluster/members/move_pacing.h"
 #include "log/directory/heir_warming.h"
 #include "log/format/past_states.h"
 #include "log/format/step_back.h"
@@ -186,7 +187,7 @@ void LogHost::Reconcile(Scope& logs, bool balance) {
                      (view().settings.TakesWrites() && options_.open_log.landing_bytes > 0);
   std::vector<Move> moves = PlanStreamMoves(view(), lands);
   if (moves.empty() && balance) moves = PlanStreamSpread(view());
-  std::ranges::copy(PlanMoves(view(), balance), std::back_inserter(moves));
+  std::ranges::copy(MovesToBegin(view(), PlanMoves(view(), balance)), std::back_inserter(moves));
   std::ranges::copy(PlanBranchMoves(view(), balance), std::back_inserter(moves));
   const FitOwners fit(view());
   const Instant now = Now();
@@ -349,8 +350,23 @@ Task<> LogHost::AwaitHeir(Held& held) {
 
 // Returns once the log may be closed with no write left in doubt that would otherwise be certain.
 Task<> LogHost::HandOver(Held& held) {
-  co_await AwaitHeir(held);
-  if (!held.open) co_return;
+  while (true) {
+    co_await AwaitHeir(held);
+    if (!held.open) co_return;
+    co_await PrepareHeir(held);
+    // Slow nodes are often shunned a moment apart, and the log would have to move again.
+    const FitOwners fit(view());
+    const Member* heir = view().Find(held.heir);
+    if (fit.nodes().empty() || fit.MayKeep(*view().Find(self()))) break;
+    if (heir != nullptr && fit.MayKeep(*heir)) break;
+    held.heir = {};
+    changed_.Notify();
+  }
+  co_await FirstOf(Quiesce(held), OutlastWrites(held.open->open_log.executor));
+}
+
+// Does what can be done while the log is still served.
+Task<> LogHost::PrepareHeir(Held& held) {
   OpenLog& open_log = held.open->open_log;
   co_await WarmHeir(cluster_, open_log.id(), *open_log.directory, held.heir);
   const Member* heir = view().Find(held.heir);
@@ -367,7 +383,6 @@ Task<> LogHost::HandOver(Held& held) {
   const PrepareToInherit request{open_log.id(), HoldersToRecover(open_log)};
   const auto prepared = co_await Try(cluster_.Call(held.heir, request, {.timeout = kPrepareWait}));
   co_await SleepUntil(source_ready);
-  co_await FirstOf(Quiesce(held), OutlastWrites(open_log.executor));
 }
 
 Task<> LogHost::Quiesce(Held& held) {

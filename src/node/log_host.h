@@ -108,6 +108,7 @@ class LogHost final : public LogRouter {
   Task<> UntilClaimedAnew(LogContext& context);
   Task<> AwaitHeir(Held& held);
   Task<> HandOver(Held& held);
+  Task<> PrepareHeir(Held& held);
   Task<> UntilStopped(Held& held);
   static Task<> Quiesce(Held& held);
   static Task<> RecordEnds(Held& held);

@@ -1,8 +1,9 @@
-// A planned move leaves no outcome unknown.
+// A planned move leaves no outcome unknown, and need not be made twice.
 
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "node/handoff_messages.h"
 #include "testkit/simulator/scenario.h"
 
 namespace harbor::simulate {
@@ -57,6 +58,34 @@ TEST(PlannedMove, GoesAheadOnceACommitHasBeenGivenUp) {
   scenario.Await(
       "an heir", [&] { return site.view().OwnerOf(Scenario::kLog).node != former.id(); }, 70s);
   EXPECT_TRUE(scenario.Attempt(write.Get()).Is(Fault::kUnknownOutcome));
+  site.SetDuty(former, Duty::kServing);
+  scenario.Finish();
+}
+
+// The nodes of a slow machine are shunned a moment apart.
+TEST(PlannedMove, PassesOverAnHeirThatIsShunnedMeanwhile) {
+  Scenario scenario(QuietSite({1, 2}, 7));
+  Site& site = scenario.primary();
+  scenario.Write(3);
+  scenario.RunFor(5s);
+  Node& former = scenario.Owner(site);
+  std::string first_heir;
+  std::string last_checked;
+  scenario.intercept = [&](const Scenario::Message& message) {
+    if (message.reply != nullptr || message.from.name != former.name()) return Scenario::Fate{};
+    if (message.method == CheckHeir::kMethod) last_checked = message.to.name;
+    if (message.method != PrepareToInherit::kMethod) return Scenario::Fate{};
+    if (first_heir.empty()) first_heir = message.to.name;
+    return Scenario::Fate{.delay = 500ms};
+  };
+  site.SetDuty(former, Duty::kDraining);
+  scenario.Await("an heir", [&] { return !first_heir.empty(); });
+  const auto shun = [](Member& heir) { heir.slow = true; };
+  *scenario.Attempt(UpdateMember(site.admin().meta(), first_heir, shun));
+  const auto owner = [&] { return site.view().OwnerOf(Scenario::kLog).node; };
+  scenario.Await("the handoff", [&] { return owner() != former.id(); });
+  EXPECT_NE(owner(), NodeIdOf(first_heir));
+  EXPECT_EQ(owner(), NodeIdOf(last_checked));
   site.SetDuty(former, Duty::kServing);
   scenario.Finish();
 }
