@@ -14,6 +14,9 @@ constexpr Duration kFirstRetry = 20ms;
 constexpr Duration kLongestRetry = 2s;
 // Longer than a takeover. An heir of the log would have to wait for a stream that is named.
 constexpr Duration kLongestSilence = 2s;
+// Before compression. In whole copies, so much is cheaper to commit alone than to write twice. See
+// journal/noisy-hosts.md.
+constexpr size_t kOwnCopiesBytes = 2 * CommitTick::kEnoughBytes;
 
 bool Has(std::span<const LogId> streams, LogId stream) {
   return std::ranges::find(streams, stream) != streams.end();
@@ -78,6 +81,7 @@ bool OwnGrant::SuitsAStream(std::span<const Unpacked> batch) const {
     bytes += chunk.bytes.size();
     raw_bytes += run->entries.size();
   }
+  if (directory_.state().settings.code.k == 1 && raw_bytes >= kOwnCopiesBytes) return false;
   // If the log's own stripes fall behind, its writes wait for them. So it pins no stream.
   const size_t most_unstored = std::min(context_.TailBytes() / 2, kFullCommitBytes);
   return bytes <= context_.options.landing_bytes &&

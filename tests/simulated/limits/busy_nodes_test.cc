@@ -67,5 +67,28 @@ TEST_F(BusyNodes, RecoverFindsTheirStreamsAndMakesNoOthers) {
   scenario_->Finish();
 }
 
+TEST(LargeBatches, GoStraightToWholeCopiesButLandOnACodedSite) {
+  const auto lands = [](Code code, size_t value_bytes) {
+    Plan plan = QuietSite(code, 7);
+    plan.every_value_bytes = value_bytes;
+    plan.options.open_log.landing_bytes = 1 * kMiB;
+    plan.options.open_log.tail_bytes = 16 * kMiB;
+    Scenario scenario(plan);
+    scenario.RunFor(3s);
+    bool has_landed = false;
+    scenario.intercept = [&has_landed](const Scenario::Message& message) {
+      has_landed |= AppendsEntries(message) &&
+                    IsLandingStream(Unpack<AppendBlocks>(message.request).copy.log);
+      return Scenario::Fate{};
+    };
+    scenario.Write(10);
+    scenario.intercept = nullptr;
+    return has_landed;
+  };
+  EXPECT_TRUE(lands({1, 2}, 8 * kKiB));
+  EXPECT_FALSE(lands({1, 2}, 64 * kKiB));
+  EXPECT_TRUE(lands({3, 2}, 64 * kKiB));
+}
+
 }  // namespace
 }  // namespace harbor::simulate
