@@ -120,6 +120,8 @@ Task<> BatchSender::GatherBatch(Instant last_sent) {
   if (was_idle || tick == 0s) co_return;
 
   const StreamSender* sender = open_log_.context.node->sender;
+  // Commits this slow gather as much as a round would. See journal/noisy-hosts.md.
+  if (sender != nullptr && sender->load()->usual_commit >= interval * 3 / 4) co_return;
   const size_t enough =
       std::min(in_flight_->lands() ? kSmallLandingBytes : kSmallBatchBytes, FullBatchBytes());
   co_await link_.rounds().Await({.interval = interval,

@@ -81,6 +81,35 @@ TEST(ShippingByNode, TakesOneCommitARoundForAllNodes) {
   scenario.Finish();
 }
 
+TEST(ShippingByNode, FollowsCommitsThatOutlastARound) {
+  Plan plan = PairOf(4, 9, 16);
+  if (plan.options.open_log.landing_bytes == 0) GTEST_SKIP();
+  Scenario scenario(plan);
+  AwaitMirrored(scenario, scenario.primary());
+  std::map<std::string, Instant> receipts;  // Each node's last from a stream.
+  std::vector<Duration> waits;
+  size_t messages = 0;
+  scenario.intercept = [&](const Message& message) {
+    const Instant now = scenario.world().scheduler().now();
+    if (message.method == AppendPieces::kMethod && message.reply != nullptr) {
+      receipts[message.to.name] = now;
+    } else if (ShipsEntries(message) && receipts.contains(message.from.name)) {
+      waits.push_back(now - receipts.at(message.from.name));
+    }
+    messages += ShipsEntries(message);
+    return Fate{.delay = AppendsEntries(message) && message.to.site == "primary" ? 20ms : 0ms};
+  };
+  scenario.clients().Start(1ms);
+  scenario.RunFor(3s);
+  messages = 0;
+  waits.clear();
+  scenario.RunFor(1s);
+  std::ranges::sort(waits);
+  EXPECT_LT(waits.at(waits.size() / 2) / 1us, 2000);
+  EXPECT_LT(messages, 4 * (1s / MirrorOptions().batch_interval));
+  scenario.Finish();
+}
+
 TEST(ShippingByNode, ABatchThatIsRefusedInABundleDoesNotCount) {
   Scenario scenario(PairOf(4, 6, 16));
   AwaitMirrored(scenario, scenario.primary());
