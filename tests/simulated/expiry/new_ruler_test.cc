@@ -69,11 +69,20 @@ class SlowTime : public Clocks {
     return (SteadyOverTruth() - before) / 1ms;
   }
 
-  // The log's time less the true time.
+  // The log's time less the true time. A batch gets its time before it runs, so a reading is too
+  // low by however long it waited. Every reading counts, and one must have been prompt.
   int64_t LogAheadMs(Site& site) {
-    int64_t ahead_ms = 0;
-    Do(site, true,
-       [&](Transaction& data) { ahead_ms = data.time().now_ms - world().elapsed() / 1ms; });
+    int64_t ahead_ms = std::numeric_limits<int64_t>::min();
+    bool was_prompt = false;
+    for (int readings = 0; readings < 10 && !was_prompt; ++readings) {
+      const Duration asked = world().elapsed();
+      Do(site, true, [&](Transaction& data) {
+        ahead_ms = std::max<int64_t>(ahead_ms, data.time().now_ms - world().elapsed() / 1ms);
+        was_prompt = world().elapsed() - asked < 1ms;
+      });
+      if (!was_prompt) RunFor(10ms);
+    }
+    EXPECT_TRUE(was_prompt);
     return ahead_ms;
   }
 
@@ -204,8 +213,8 @@ TEST(ReturningRuler, PutsNoLogsTimeAhead) {
   time.BootTheOthersAndPauseTheRuler(12ms);
   time.RunFor(10s);
   const int64_t ahead_ms = time.LogAheadMs(time.primary());
-  time.first().machine.Resume();
-  time.RunFor(10s);
+  // The site's own time may step, but only by what the successor could not know.
+  EXPECT_LE(time.ShiftMs([&] { time.first().machine.Resume(); }), 16);
   ExpectUnmoved(time.LogAheadMs(time.primary()) - ahead_ms);
 }
 

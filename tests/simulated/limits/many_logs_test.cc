@@ -1,5 +1,6 @@
 // Nodes with ten logs each, whose work is counted.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/members/landing_streams.h"
@@ -132,6 +133,27 @@ TEST(ManyLogs, ThatLoseAHolderLeaveEtcdToTheHeirsAndThenMoveTheirDirectories) {
   site.node(lost.at(1).node).machine.Crash();
   pair.RunFor(700ms);
   EXPECT_EQ(std::ranges::count(holders(), lost[0].node, &Holder::node), 0);
+  pair.Finish();
+}
+
+TEST(OpenBug, ALogMovesTwiceIfNodesDieTogetherAndEtcdIsSlow) {
+  CountedPair pair(PairWith(10));
+  pair.clients().Start(20ms);
+  pair.RunFor(5s);
+  Site& site = pair.primary();
+  site.etcd().latency = 60ms;
+  const View before = site.view();
+  for (Node& node : site.nodes() | std::views::take(2)) {
+    node.machine.Crash();
+  }
+  pair.AwaitLogs();
+  pair.RunFor(4s);
+  const View after = site.view();
+  const auto handed_on = std::ranges::count_if(pair.logs(), [&](LogId log) {
+    return Raw(after.OwnerOf(log).epoch) > Raw(before.OwnerOf(log).epoch) + 1;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(handed_on, 0), "handed_on");
+  pair.clients().Stop();
   pair.Finish();
 }
 

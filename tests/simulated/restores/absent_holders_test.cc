@@ -1,11 +1,18 @@
 // The nodes with a log's true directory are off, and etcd points to an earlier one.
 
+#include <gtest/gtest-spi.h>
+
 #include "testkit/simulator/lost_etcd_fixture.h"
 
 namespace harbor::simulate {
 namespace {
 
 constexpr std::string_view kWaiting = "may have a later directory";
+
+Plan WithStreams(Plan plan) {
+  plan.options.open_log.landing_bytes = LogOptions().landing_bytes;
+  return plan;
+}
 
 class AbsentHolders : public LostEtcdTest {
  protected:
@@ -125,13 +132,21 @@ TEST_F(AbsentHolders, AreAwaitedIfTooFewOthersAreLeftToDecodeTheirDirectory) {
   ExpectAllAfterAForcedRecover("etcd is older than the disks", last);
 }
 
-// A stream either waits for them too, or has lost blocks with the disks that went back.
 TEST_F(AbsentHolders, KeepALogWithStreamsClosedIfTooFewOthersAreLeftToDecodeTheirDirectory) {
-  Plan plan = QuietSite({4, 2}, 24);
-  plan.options.open_log.landing_bytes = LogOptions().landing_bytes;
-  Start(plan);
+  Start(WithStreams(QuietSite({4, 2}, 24)));
   const Position last = RestoreEtcdWithTrueHoldersOff(/*but=*/3);
-  ExpectClosed("its landing streams are not open");
+  ExpectToAwaitNodes();
+  ExpectAllAfterAForcedRecover("etcd is older than the disks", last);
+}
+
+using OpenBugOfAbsentHolders = AbsentHolders;
+
+TEST_F(OpenBugOfAbsentHolders, AStreamReportsALossInsteadOfNamingThem) {
+  scenario_.emplace(WithStreams(QuietSite({4, 2}, 24)), /*seed=*/2);
+  user_.emplace(*scenario_);
+  site_ = &scenario_->primary();
+  const Position last = RestoreEtcdWithTrueHoldersOff(/*but=*/3);
+  EXPECT_NONFATAL_FAILURE(ExpectToAwaitNodes(), "more blocks of a committed stripe are lost");
   ExpectAllAfterAForcedRecover("etcd is older than the disks", last);
 }
 
