@@ -2,6 +2,7 @@
 
 One entry for each decision: the problem, the options, and what failed. An entry describes its own day; [the manual](../docs/internals/architecture.md) describes the product.
 [Bugs](bugs/README.md) has one file for each bug, by cause, and [experiments](experiments/README.md) the programs that some entries cite.
+The testers, studies and reviews of Harbor that entries mention are all models or their work.
 
 | Topic | Entries |
 | --- | --- |

@@ -13,7 +13,7 @@ Two more holes had the same root: a wait for a write that a promotion dropped, a
 | More guards | The proof: the safe and the unsafe run send the same bytes. |
 | A flag on the connection | It vanishes when the library reconnects, and nothing says so. |
 | A new command, or a token that names the write | Applications must change, lock libraries cannot, and some libraries route an unknown command anywhere. |
-| Every reply waits | The brief: primary writes never wait on DR. |
+| Every reply waits | It is required that primary writes never wait on DR. |
 | **A property of the user** | Chosen. Every library logs in again on each new connection. |
 
 These were reasoned, and only the last was built.

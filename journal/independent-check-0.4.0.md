@@ -1,6 +1,6 @@
 # The independent check of 0.4.0
 
-A model that wrote none of Harbor listed the promises of the brief and of [the manual](../docs/concepts/guarantees.md). It recorded what clients sent and got back while nodes failed, and judged the record with a checker of its own.
+A model that wrote none of Harbor listed the promises of the requirements and of [the manual](../docs/concepts/guarantees.md). It recorded what clients sent and got back while nodes failed, and judged the record with a checker of its own.
 That checker is not in this repository, and shares no code with the audit. Only the library that drops unsynced data came from an earlier tester, also a model.
 
 In the run on 205779a5, all 40 promises below held, over 360,811 requests, 114 faults and 17 changes of role. An earlier run found [one bug](#every-run) in undoing a restore, which was fixed after that commit.

@@ -6,7 +6,7 @@ that span stripes, and then takeover must also decide what half an entry means.
 
 | Option | For | Against |
 | --- | --- | --- |
-| Fixed log blocks, pipelined | The brief's words, for logs too; latency of one commit | A header on every small block; entries torn across stripes; an uncertain tail of any length |
+| Fixed log blocks, pipelined | The requirements' words, for logs too; latency of one commit | A header on every small block; entries torn across stripes; an uncertain tail of any length |
 | A stripe sized to its commit, pipelined | No padding; a commit is atomic | Explicit marks; holders must order appends |
 | The same, one in flight | Any block of stripe n+1 proves n committed; the uncertain tail is one stripe; batches grow with load | A write can wait for two commits |
 

@@ -1,6 +1,6 @@
 # A trial of the manual
 
-The manual was rewritten for 0.4.0 by writers who knew the code. To find what it takes for granted, a model played a new operator, with only the manual and the release's bundle. It read no source until the tasks were done.
+The manual was rewritten for 0.4.0 by models that knew the code. To find what it takes for granted, another model played a new operator, with only the manual and the release's bundle. It read no source until the tasks were done.
 
 Loopback addresses stood for machines, and the processes were started by hand, on three cores. So the steps with apt, SSH, systemd, `tc` and S3 were not tried. The client used redis-py 4.3.4.
 

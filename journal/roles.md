@@ -2,7 +2,7 @@
 
 ## The problem
 
-A review of 0.3.0 sorted its bugs by mechanism. Roles and exports had 66 in 3,115 lines, or 21 for each thousand, where the average was 5.
+A model's review of 0.3.0 sorted its bugs by mechanism. Roles and exports had 66 in 3,115 lines, or 21 for each thousand, where the average was 5.
 The role was three things: an enum of three values, a cut time in the settings, and a record of unfinished work that only commands read.
 "Deposed" therefore meant seven different states, and 59 files compared the enum. Six places assigned it by hand.
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A review of 0.3.0 counted 40 bugs in takeover's 2,508 lines, three times the average. Its steps talked by changing `LogContext`, which had 23 public fields and was named in 55 files.
+A model's review of 0.3.0 counted 40 bugs in takeover's 2,508 lines, three times the average. Its steps talked by changing `LogContext`, which had 23 public fields and was named in 55 files.
 Five files set `has_lost`. Seven set `problem`, a sentence for operators, and the sink and the host steered by whether that sentence was empty.
 So whoever cleared it also cleared another part's trouble: a writer that found a spare extent wiped out the notice of a loss, until the next look a second later.
 

@@ -736,3 +736,69 @@ A model that did not write this commit read it. The last commit reviewed is 2fa5
 | The same test with a million keys, as an expected failure | **It records a real regression, which stays open, and its mark is too wide.** It removes no earlier check. But it accepts any `AssertionError`, so a wrong reply to `GET` or `DEL` would count as the known failure. The check that others get by comes after that of memory, so it is not reached while memory fails. With `strict=False`, a pass fails nothing either. So no assertion in this case can fail the CI. Only the check of memory should be expected to fail, and it should come last. |
 
 Two keys in turn still have no test, though the known issue now covers them. The mark and the index of bugs name `notes-of-a-huge-del.md`, which 2fa58019 does not contain.
+
+## A model's review up to f8a85fc1
+
+A model that wrote none of the changes read every diff of an existing test, judge, monitor, Spin model and benchmark client after 2fa58019. The last commit reviewed is 34c24424, which differs from f8a85fc1 only in the journal's index.
+It ran only the simulated tests in the first two tables and the others that share their reading of the time. No person has reviewed this, and nobody has reviewed what it changed in 8932e15a.
+
+### Weaker, and restored
+
+| Change | Verdict | Now |
+| --- | --- | --- |
+| 95c25846 deleted `ManyLogs.OfNodesThatDieTogether...`, which f0e24ffa had added. Its message does not say so. | **The test was right, and the system fails it:** one log moves twice. | It is back with the same load and limit, as the expected failure of [an open bug](bugs/log-moves-twice-when-nodes-die-together.md). |
+| 95c25846 let `AbsentHolders...TooFewOthers...` accept any reason from a stream. | **The test was right.** Its checks of safety were kept, but it no longer saw a stream offer `accept-loss` where every write could be recovered. | It demands the waiting nodes' names again. That passes with its seed, and fails with 4 of seeds 1 to 20. One of those is the expected failure of [an open bug](bugs/stream-reports-a-loss-under-an-old-etcd.md). |
+| The returning ruler's test measures the log's time, not the site's. | Right, since keys expire by the log's time. But it dropped the bound of 16 ms on the site's step without need. | The bound is back, and holds. |
+
+### A test that the reviewer changed after it failed
+
+| Test | Why it was wrong | Now |
+| --- | --- | --- |
+| `ReturningRuler.SetsNoLogsTimeBackAfterALongPause` read −10 ms at 9aa1dce8, against a limit of −5. | The write that took the reading ran 9.8 ms after it was sent, and a batch gets its time first. The next three readings were −1, −1 and 0. Such a wait could also have hidden a step ahead. | The reading is the highest of up to ten, and ends with one that took under 1 ms. Limits, faults and seed are the same. With the conversion of leads taken out of the program, two of its fellows still fail by the original 12 and 60 ms. |
+
+### Weaker, with a reason
+
+| Change | Verdict |
+| --- | --- |
+| The monitor skips rebuilt copies on a node that started with a read-only disk (cd82e387). | The monitor was wrong: it read a file whose journal could not yet be replayed. The copy is not marked as checked, and the fault ends with a boot, so the check is only put off. |
+| `test_damage_on_all_members_but_one...` looks for the damage's name after the mending (276a94d3). | The name may now come later, within the unchanged wait for the mending. Accepted, since nodes that read only the sound member have nothing to name. That cause was read from the code, not traced. |
+| `bench/repair.py` turns history off unless it gets `--history` (f35ee878). | An easier load than a young site's default. It compares with earlier releases, which had no history, but its figures must say so. |
+
+### The benchmark client
+
+It still measures lag honestly. A write is covered only when a server's answer shows a watermark past it, at the time when that answer arrives. Neither change touches the rate, the intended times or the counting.
+
+| Change | Verdict |
+| --- | --- |
+| A redirected probe has its own connection until it is answered (f6dc9a78). | It removes a wait that was the client's own. The opening log's lag still counts in full, and writes still share their connection. |
+| The slot map is fetched only when the list of nodes has changed, and from a random server first (677114b3). | A stale map could only make the figures worse. But it spares the servers work in a failover that other client libraries would cause. |
+
+Both can lower a failover's figure with no change in the server. So two builds compare only if one client measured both.
+
+### As strict, or stricter
+
+- `LostStreamOfCopies.IsNoticedByAPeer...` drops the probes that could store the write which it means to lose (276a94d3). The set-up was wrong, and the assertion is the same.
+- The expiry judge allows a key to end 1 ms early, not 2 s. The huge `DEL` must now pass at the same 256 MiB, though two keys in turn still have no test.
+- `JointCommits.*` reads the same values from etcd, and checks the revision too. The mock in `test_bench.py` lists slots as real servers do. The fuzzer's check of the applier is the same condition.
+- Three tests expect exit code 2 for a missing `--yes`. The manual's tests follow its pages, and the two commands that `test_runbook.py` skips run in `test_replay.py`.
+- The existing Spin models changed only in comments. The fleet gained a phase and an option, and lost no check.
+
+### Promises and known issues
+
+No promise of ae1a7db4 or of 0.3.0 (05096af) has vanished. These are weaker.
+
+| Since | What is weaker |
+| --- | --- |
+| ae1a7db4 | A key is late by about a message's delay for *each* promotion, watched outage and change of ruler, and the bound of 16 ms is no longer stated. That is the price of expiring none early. The known issue went whole although only its early half was fixed, so its late half is back. |
+| ae1a7db4 | A read that meets a deadline beside a commit waits for it, where it was answered by an older time. The answer is stricter. |
+| 0.3.0 | A landing stream's wait or loss can affect all logs that used it, and a loss without a trace can now be a stream's. Below full width such a log may serve no reads, which is an exception to "reads go on with as few as k holders". |
+| 0.3.0 | A key that may have expired in an unmeasured outage gives errors. A site's monotonic clocks must keep within 0.01% of each other, and `settle-outage` must not be given too much. In return no key expires early. |
+| 0.3.0 | `promote --consistent` may go further back or be refused, and its promise covers only entries of 0.4.0. It no longer assumes that the nodes agreed on the time. |
+| 0.3.0 | `UNCONFIRMED` is an error after which something may have changed. Only confirming users get it. |
+| 0.3.0 | A rebuilt primary's file or TLS folder must name its peer. In return the two need not reach each other. |
+
+Every other known issue that went has a bug file with a fix and a test. One that is new since ae1a7db4 has neither a bug file nor an expected failure: after a standby loses more than m blocks, its source shows the old watermark for a while.
+
+### Wording
+
+Four entries cited a document that is not in the repository, and four did not say that a review or a rewrite was a model's. They are mended.

@@ -20,6 +20,8 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [On `3x`, `recover` waited with one node emptied and one dead (partly open)](recover-waits-with-one-node-emptied-and-one-dead.md)
 - [A doubt of `recover` outlasts the return of the true disks (open)](recovers-doubt-outlasts-the-true-disks.md)
 - [Only one of two scans on a connection hears of a move (no fix exists)](second-scan-on-a-connection-misses-a-move.md)
+- [After etcd is put back, a stream can report a loss instead of naming the nodes that are off (open)](stream-reports-a-loss-under-an-old-etcd.md)
+- [A log can move twice when nodes die together (open)](log-moves-twice-when-nodes-die-together.md)
 - [`harbor up` with 600 or 1,000 nodes does not come up on 32 cores (partly open)](up-with-a-thousand-nodes.md)
 - [A wait in a later packet can confirm before its unawaited write (no fix exists)](wait-in-a-later-packet-misses-its-write.md)
 
