@@ -58,6 +58,33 @@ A tenth cannot answer the following: on 0.2.0, its lag was a third of the full s
 
 The cluster has 100 machines of 4 cores for the primary, 100 of 3 for DR, and 16 of 4 for clients.
 
+### The answers at full size
+
+One run of f8a85fc. [Performance](../docs/reference/performance.md#separate-machines) has the figures. 05096af was not run at this size.
+
+1. **No: the p99 was 337 ms,** where 0.2.0 had 350 on 1,080 cores. A request cost 72 µs, and not 123.
+2. **Nearly.** The lag stayed under 1 s. But 22,400 writes had an unknown outcome and 16,675 were never sent, and the busiest host had 6% of its time left.
+3. **DR held all 1.29 billion covered writes. It did not carry the load well.**
+
+We laid the worst 1% of the ticks beside all nodes' logs.
+
+| Ticks at 337 ms or more, of 250 | What happened then |
+| ---: | --- |
+| 94 | A primary machine went silent, or lost power. Its logs wait until that is detected. |
+| 41 | Three primary servers were killed. The takeovers took 134 to 167 ms, of which the claim in etcd took 19 to 66. |
+| 28 | The load began, and 59 nodes were shunned in its first 10 s. |
+| 28 | A DR machine was without power. No log moved in those seconds. |
+| 12 | A DR machine was lost, a node was shunned, or two logs moved. |
+| 47 | No log moved. |
+
+**Quicker failovers alone would not meet the aim.** In the 100 seconds that were not beside any move, the p99 was still 283 ms. In the median second, the worst of the 216 hosts had 54% of its CPU stolen.
+The worst of 400 logs probably follows that host, and a tenth has fewer hosts to draw from. We did not match the late logs to hosts, so that is not proven. Nothing was changed and measured again after this run.
+
+**The promoted site lacked cores.** It had 300, where 0.2.0's had 600 and a p99 of 487 ms. With 25 nodes shunned or down, 50 of the other 175 had three logs each.
+The four hosts with the least time left, 7 to 10%, each had six logs on 3 cores. Only four logs moved meanwhile, so the queues grew for the whole 40 s. It was not profiled.
+
+The machines were held for 34 minutes, which is 292 core-hours. **At least 78 of those were wasted:** the primary's machines were given back after the disaster, but the others only 13 minutes after the last results had been fetched.
+
 ## A tenth of the size, with shared streams
 
 These questions were written before the machines were borrowed. One machine of 32 cores cannot answer them, since its nodes share one clock, one disk and one page cache, and loopback costs little.
@@ -168,7 +195,25 @@ One run each, of 110 to 160 s with six faults and 10% payments, after 200,000 ac
 
 ## The runs of 0.2.0
 
-[Performance](../docs/reference/performance.md#separate-machines) has the figures of the first three. Every run is here.
+These are the figures of the first three, with 256 MiB a node. Every run follows.
+
+| | A tenth of the size | The same on 0.1.0 | Full size | Aim |
+| --- | ---: | ---: | ---: | ---: |
+| Nodes | 40 + 20 | | 400 + 200 | |
+| Machines × cores | 10 × 6; 20 × 3 | | 80 × 6; 100 × 6 | |
+| Requests a second; link | 200,000; 200 Mbit/s | | 2 million; 2 Gbit/s | |
+| Accounts and writes in each log at the start; seconds | 1 million; 150 | | 1.4 million; 250 | |
+| Worst log's lag: p50, p99 ms | 67, 116 | 84, 1,576 | 97, **350** | p99 200 |
+| Lag per write, p99 ms | 77 | 104 | 94 | 120 |
+| Write p99, ms | 47 | 80 | 115 | |
+| Worst lag when a DR machine dies; goes silent; returns, ms | 148; 121; 102 | 446; 2,180; 329 | 245; **258**; 164 | 250 |
+| When a primary server is killed; a machine goes silent, ms | 352; 774 | 475; 2,284 | **570**; 995 | 400; 1,000 |
+| When a DR machine loses power; a primary machine, ms | | | 171; 794 | |
+| Server CPU a mirrored write, µs | **129** | 130 | **123** | 32 |
+| Stolen CPU: the median machine; the worst, % | 1; 9 | 1; 6 | 1; 24 | |
+| Promotion with a DR machine down, s | 0.3 | | 0.8 | 10 |
+| Then, at the full rate: write p99, ms | **158** | | **487** | 150 |
+| Covered writes read back | All 60 million | Not run | All 880 million | All |
 
 | Build | Size | Outcome |
 | --- | --- | --- |

@@ -10,3 +10,5 @@
 
 **Test** `OpenBug.ABranchThatIsWrittenUntilItIsFullStallsTheMirror` is an expected failure. There a write waits up to 1.8 s beside a full branch, and 0.08 s without. The simulator did not show a stall as long as the real one.
 `Branches.GetNoSpaceWhileTheMirrorStillHasSome` checks the room that is left.
+
+**It can be worse than that.** In `OpenBug.ABranchThatIsWrittenUntilItIsFullStallsTheMirror` at 34c2442, DR stopped confirming at the 31st of 150 writes. Each of the four writes that we watched then waited its full 10 s, and the test's length fits a stall that never ends. That is not traced.
