@@ -1,9 +1,9 @@
-// Makes the program stand in for the release before, in tests of rolling upgrades.
+// Makes the program stand in for an earlier release, in tests of rolling upgrades.
 
 #include "core/base/level.h"
 
 namespace harbor {
 
-FormatLevel BuildCeiling() { return static_cast<FormatLevel>(Raw(FormatLevel::kNewest) - 1); }
+FormatLevel BuildCeiling() { return FormatLevel::kStringsAndHashes; }
 
 }  // namespace harbor

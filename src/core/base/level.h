@@ -20,7 +20,8 @@ enum class FormatLevel : uint8_t {
   kUnknown = 0,  // Of a node that has yet to say.
   kStringsAndHashes = 1,
   kCollections = 2,
-  kNewest = kCollections,
+  kSafeguards = 3,  // Records of who holds, sends and may drop data.
+  kNewest = kSafeguards,
   kRetired = 255,  // Of a format that is only read. No log is at this level.
 };
 
