@@ -1,11 +1,13 @@
-# A closed client with commands behind its `BLPOP` took a later element
+# A blocking pop took an element after its client had closed
 
-**Found by** a model testing the collections.
+**Found by** two models, one testing commands and one checking a record of requests.
 
-**Showed** A client sent `BLPOP` and then 24 KB of other commands, and closed. A job that was pushed seconds later was popped for it, and its other commands ran.
+**Showed** A worker closed its connection while its `BLPOP` was in line behind a busy log, or was held for a log that was opening. A later push was acknowledged, and its element went to nobody.
 
-**Cause** A node stops reading 16 KiB behind a blocked command, and only a read told it that the client had closed.
+**Cause** Only a command that slept between two tries was given up at a close. A try that was queued, and a first try, ran whatever had become of the client, even after the session was destroyed.
 
-**Fix** While a command waits for a key, the connection asks its socket for a hang-up before each step, and so before each try.
+**Fix** The job asks, just before it runs a blocking command, whether the client is still there (`Presence`). That looks at the socket itself, so it sees a close behind unread input and needs no turn of the connection. A flag that the connection sets would have missed those.
 
-**Test** `test_a_blocked_client_that_closes_behind_more_commands_takes_nothing`.
+**Test** `BlockingTest.ATryThatIsInLineWhenItsClientHangsUpTakesNothing`, `ATryThatOutlivesItsSessionTakesNothing` and `APopThatIsHeldForItsLogWhenItsClientHangsUpTakesNothing`.
+
+**Cost** One `poll` for each try. A client that closes only its sending side right behind a blocking pop now gets no element, even if one is there.

@@ -70,6 +70,86 @@ TEST_F(BlockingTest, AClientThatHangsUpTakesNothing) {
   EXPECT_EQ(caller.Ask("EXISTS a"), ":0");
 }
 
+TEST_F(BlockingTest, ATryThatIsInLineWhenItsClientHangsUpTakesNothing) {
+  Caller& gone = Blocked("BLPOP b 2");
+  router.log(0).manual = true;
+  caller.Send("RPUSH b x");
+  world.RunFor(3s);  // Its last try is now behind the push.
+  gone.session().EndInput();
+  router.log(0).RunNext();
+  router.log(0).RunNext();
+  router.log(0).manual = false;
+  EXPECT_EQ(caller.Ask("LLEN b"), ":1 :1");
+  EXPECT_EQ(gone.Replies(), "");
+  EXPECT_TRUE(gone.session().finished());
+  EXPECT_EQ(node().counters.blocked, 0);
+}
+
+TEST_F(BlockingTest, ATryThatOutlivesItsSessionTakesNothing) {
+  router.log(0).manual = true;
+  caller.Send("RPUSH b x");
+  Caller(world, node()).Send("BLPOP b 0");
+  router.log(0).RunNext();
+  router.log(0).RunNext();
+  router.log(0).manual = false;
+  EXPECT_EQ(caller.Ask("LLEN b"), ":1 :1");
+}
+
+TEST_F(BlockingTest, APopThatIsHeldForItsLogWhenItsClientHangsUpTakesNothing) {
+  caller.Ask("RPUSH b x");
+  router.Close(0);
+  Caller& gone = Blocked("SET {b}earlier 1;BLPOP b 0");
+  gone.session().EndInput();
+  router.Open(0);
+  EXPECT_EQ(gone.Replies(), "+OK");
+  EXPECT_TRUE(gone.session().finished());
+  EXPECT_EQ(caller.Ask("LLEN b"), ":1");
+}
+
+class BlockingOnASmallNodeTest : public SessionTest {
+ protected:
+  BlockingOnASmallNodeTest() { options.node_buffer_bytes = 4 * kMiB; }
+
+  void ExpectALargeValueToBeServed() {
+    Caller& bystander = Connect();
+    bystander.SendBytes(Encode({"SET", "a", large}));
+    EXPECT_EQ(bystander.Replies(), "+OK");
+    EXPECT_THAT(bystander.Ask("GET a"), StartsWith("$600000"));
+  }
+
+  const Bytes large = Bytes(600'000, 'v');
+};
+
+TEST_F(BlockingOnASmallNodeTest, AWaiterKeepsNothingOfTheRequestsBeforeIt) {
+  for (int i = 0; i < 20; ++i) {
+    Caller& waiter = Connect();
+    waiter.SendBytes(Encode({"SET", "{b}request", large}) + Encode({"BLPOP", "b", "0"}));
+    ASSERT_EQ(waiter.Replies(), "+OK");
+  }
+  EXPECT_EQ(node().counters.blocked, 20);
+  EXPECT_LT(node().jobs->used_bytes(), large.size());
+  ExpectALargeValueToBeServed();
+}
+
+TEST_F(BlockingOnASmallNodeTest, LargeWaitersGetHalfOfTheBufferAndThenAnError) {
+  Caller& small = Connect();
+  small.Send("BLPOP b 0");
+  std::string last;
+  for (int i = 0; i < 60; ++i) {
+    Caller& waiter = Connect();
+    std::vector<Bytes> words(400, "{b}" + Bytes(100, 'k'));
+    words.front() = "BLPOP";
+    words.back() = "0";
+    waiter.SendBytes(Encode(words) + Encode({"PING"}));
+    last = waiter.Replies();
+  }
+  EXPECT_THAT(last, testing::MatchesRegex("-ERR the node has no room .* \\+PONG"));
+  EXPECT_GT(node().counters.blocked, 5);
+  ExpectALargeValueToBeServed();
+  Connect().Ask("RPUSH b x");
+  EXPECT_EQ(small.Replies(), "*2 $1 b $1 x");
+}
+
 TEST_F(BlockingTest, AWaiterThatLeavesItsElementPassesItOn) {
   caller.Ask("SET {b}string 1");
   Caller& refused = Blocked("BRPOPLPUSH b {b}string 0");

@@ -21,8 +21,8 @@ std::string RemoteAddress(const Connection::Socket& socket) {
 }
 
 // Unlike a read, this sees the end of a client's input behind bytes that are not wanted yet.
-bool HasHungUp(Connection::Socket& socket) {
-  pollfd asked{socket.native_handle(), POLLRDHUP};
+bool HasHungUp(int socket) {
+  pollfd asked{socket, POLLRDHUP};
   return poll(&asked, 1, 0) > 0;
 }
 
@@ -40,7 +40,9 @@ Connection::Connection(Node& node, Socket socket, const TlsContext& tls,
 void Connection::Start() {
   stream_.Handshake([this, self = shared_from_this()](const error_code& error, size_t /*size*/) {
     if (error || closed_) return Close();
-    session_.emplace(node_, RemoteAddress(socket_), [this] { Wake(); });
+    session_.emplace(
+        node_, RemoteAddress(socket_), [this] { Wake(); },
+        [socket = socket_.native_handle()] { return HasHungUp(socket); });
     Turn();
   });
 }
@@ -72,7 +74,6 @@ void Connection::Wake() {
 void Connection::Turn() {
   if (!session_) return;
   if (session_->killed()) return Close();
-  if (session_->awaits_key() && HasHungUp(socket_)) session_->NoteHangUp();
   session_->Step();
   ever_logged_in_ |= session_->logged_in();
   if (output_.empty()) {

@@ -30,12 +30,16 @@ bool LogQueue::Flight::may_have_written() const {
   return outcome_unknown() || (succeeded() && job->answers().writes > 0);
 }
 
-RequestList& LogQueue::OpenList(Service service) {
+RequestList& LogQueue::OpenList(Service service, bool may_block) {
   ++added_;
-  if (waiting_.empty() || !waiting_.back().open || waiting_.back().service != service ||
-      waiting_.back().list->bytes() >= kFullListBytes ||
+  if (may_block || waiting_.empty() || !waiting_.back().open ||
+      waiting_.back().service != service || waiting_.back().list->bytes() >= kFullListBytes ||
       waiting_.back().list->requests().size() >= kFullListRequests) {
-    waiting_.push_back({std::make_shared<RequestList>(), Now(), service});
+    waiting_.push_back({.list = std::make_shared<RequestList>(),
+                        .received = Now(),
+                        .service = service,
+                        .open = !may_block,
+                        .may_block = may_block});
   }
   return *waiting_.back().list;
 }
@@ -131,6 +135,7 @@ void LogQueue::Accept(Flight& flight) {
   flight.work.reads_first =
       flight.job->met_long_read() || (flight.work.reads_first && answers.ends.empty());
   if (flight.job->blocking().wish) Block(flight);
+  if (flight.job->found_client_gone()) Abandon();
   if (flight.job->complete()) {
     account_.NoteAnswered(flight.work.list->bytes(), Now() - flight.work.received);
   }
@@ -204,9 +209,19 @@ Task<> LogQueue::AwaitAnswered(uint64_t count) {
 }
 
 void LogQueue::AbandonBlocked() {
-  if (!blocked_ || !flying_.empty()) return;
+  if (blocked_ && flying_.empty()) Abandon();
+}
+
+void LogQueue::Abandon() {
   blocked_.reset();
   abandoned_ = true;
+}
+
+void LogQueue::RefuseAsleep(std::string_view error) {
+  HARBOR_CHECK(asleep() && flying_.empty() && waiting_.size() == 1);
+  AnswerAll(waiting_.front(), [&](uint16_t) { return std::string(error); });
+  waiting_.clear();
+  wake_();
 }
 
 HeldInput LogQueue::held() const {
@@ -218,7 +233,7 @@ HeldInput LogQueue::held() const {
 
 void LogQueue::Launch(bool may_pile_up, Instant kept_until) {
   kept_until_ = kept_until;
-  if (abandoned_ || (blocked_ && blocked_->asleep())) return;
+  if (abandoned_ || asleep()) return;
   while (!waiting_.empty() && !recovering_ && !holding_ &&
          (may_pile_up || reply_bytes() < RequestJob::kFullBytes) && LaunchFirst()) {
     waiting_.pop_front();
@@ -259,6 +274,7 @@ void LogQueue::Send(Work& work) {
   RequestJob::Plan plan{work.list, work.first, work.refusal, work.prepaid_bytes, notes_keys};
   plan.account = Account{client_id_};
   plan.only_first = work.reads_first;
+  if (work.may_block) plan.waiter = presence_;
   if (blocked_) {
     plan.blocking = blocked_->NextTry();
     work.received = Now();
@@ -318,7 +334,7 @@ bool LogQueue::UsedInFormerRole() const {
 }
 
 size_t LogQueue::request_bytes() const {
-  if (blocked_ && blocked_->asleep()) return 0;
+  if (asleep()) return 0;
   size_t bytes = flying_charge_;
   for (const Work& work : waiting_) {
     bytes += Budget::Account::ChargeFor(work.list->bytes());

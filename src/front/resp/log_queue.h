@@ -27,18 +27,20 @@ class LogQueue {
  public:
   // `wake` asks for Land and Launch to be called soon.
   LogQueue(Node& node, LogId log, uint64_t client_id, Budget::Account& account,
-           const std::function<void()>& wake, const Redirector& redirect,
-           RefusedWrites& refused_writes)
+           const std::function<void()>& wake, std::shared_ptr<Presence> presence,
+           const Redirector& redirect, RefusedWrites& refused_writes)
       : node_(node),
         log_(log),
         client_id_(client_id),
         account_(account),
         wake_(wake),
+        presence_(std::move(presence)),
         redirect_(redirect),
         refused_writes_(refused_writes) {}
 
-  // The list to which the next request must be added.
-  RequestList& OpenList(Service service);
+  // The list to which the next request must be added. One that may block gets a list of its own,
+  // so that it keeps no others in memory.
+  RequestList& OpenList(Service service, bool may_block);
   // Takes in the jobs that have finished.
   void Land();
   // Sends what may be sent. Unless its replies `may_pile_up`, a few that are not taken stop it.
@@ -52,9 +54,13 @@ class LogQueue {
   // Returns once that many have their replies, whether or not those have been taken.
   Task<> AwaitAnswered(uint64_t count);
 
-  // Gives up a request that waits for a key, so that it takes no element for a client that is gone.
-  // It will never be answered.
+  // Gives up a request that waits for a key, since its client is gone. It will never be answered.
+  // A try that is in flight finds that out for itself.
   void AbandonBlocked();
+  // What a request holds that waits for a key to change, or 0 if there is none.
+  size_t asleep_bytes() const { return asleep() ? blocked_bytes_ : 0; }
+  // Ends the wait of that request.
+  void RefuseAsleep(std::string_view error);
 
   bool idle() const { return waiting_.empty() && flying_.empty(); }
   // As Job::starts_at, of the last job.
@@ -85,6 +91,7 @@ class LogQueue {
     size_t prepaid_bytes = 0;  // For replies, after the node had no room for them.
     Instant give_up = kNever;
     bool reads_first = false;  // Its next request runs by itself, beside the log's writes.
+    bool may_block = false;
 
     bool submits() const { return list->writes() && refusal.empty() && !reads_first; }
   };
@@ -102,6 +109,8 @@ class LogQueue {
     bool may_have_written() const;
   };
 
+  bool asleep() const { return blocked_ && blocked_->asleep(); }
+  void Abandon();
   bool LaunchFirst();
   bool FindLog();
   void Send(Work& work);
@@ -122,6 +131,7 @@ class LogQueue {
   const uint64_t client_id_;
   Budget::Account& account_;
   const std::function<void()>& wake_;
+  const std::shared_ptr<Presence> presence_;
   const Redirector& redirect_;
   RefusedWrites& refused_writes_;
 

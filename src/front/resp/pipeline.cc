@@ -4,20 +4,21 @@
 
 namespace harbor::resp {
 
-RequestList& Pipeline::Extend(uint16_t slot, Service service) {
+RequestList& Pipeline::Extend(uint16_t slot, Service service, bool may_block) {
   const LogId log = node_.LogOf(slot);
   auto found = queues_.find(log);
   if (found == queues_.end()) {
     if (const Address* owner = node_.RouteOf(log, service.follows).elsewhere) {
       throw Rejection(redirect_(slot, *owner));
     }
-    found =
-        queues_
-            .try_emplace(log, node_, log, client_id_, account_, wake_, redirect_, refused_writes_)
-            .first;
+    found = queues_
+                .try_emplace(log, node_, log, client_id_, account_, wake_, presence_, redirect_,
+                             refused_writes_)
+                .first;
   }
   Expect(&found->second, 1);
-  return found->second.OpenList(service);
+  if (may_block) blocking_ = &found->second;
+  return found->second.OpenList(service, may_block);
 }
 
 void Pipeline::AddReply(BytesView reply) {

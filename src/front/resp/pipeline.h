@@ -9,20 +9,24 @@ class Pipeline {
  public:
   // `wake` asks for Advance to be called soon.
   Pipeline(Node& node, uint64_t client_id, Budget::Account& account, std::function<void()> wake,
-           Redirector redirect)
+           std::shared_ptr<Presence> presence, Redirector redirect)
       : node_(node),
         client_id_(client_id),
         account_(account),
         wake_(std::move(wake)),
+        presence_(std::move(presence)),
         redirect_(std::move(redirect)) {}
+  // Its jobs may outlive it.
+  ~Pipeline() { presence_->End(); }
 
   // The list to which the caller must add one request for `slot`. Throws a Rejection if the
   // slot's log is elsewhere.
-  RequestList& Extend(uint16_t slot, Service service);
-  // The request that was just added may wait for a key.
-  void NoteMayBlock() { blocking_ = order_.back().queue; }
+  RequestList& Extend(uint16_t slot, Service service, bool may_block = false);
   // The client will send no more, and may be gone.
-  void EndInput() { input_ended_ = true; }
+  void EndInput() {
+    input_ended_ = true;
+    presence_->End();
+  }
   // A request that is already answered.
   void AddReply(BytesView reply);
   // A request that the caller will answer later, by filling the result. Until it is sent, it counts
@@ -53,8 +57,9 @@ class Pipeline {
   bool queues_idle() const;
   // The last request may wait for a key, so nothing more should be added yet.
   bool blocked() const { return blocking_ != nullptr; }
-  // It has found nothing, and is to be tried again.
-  bool awaits_key() const { return blocked() && blocking_->blocked_bytes() > 0; }
+  // As LogQueue's, for that request.
+  size_t asleep_bytes() const { return blocked() ? blocking_->asleep_bytes() : 0; }
+  void RefuseAsleep(std::string_view error) { blocking_->RefuseAsleep(error); }
   bool has_late_replies() const { return !late_.empty(); }
   // A write's outcome is unknown, so nothing more should be added.
   bool broken() const;
@@ -88,6 +93,7 @@ class Pipeline {
   const uint64_t client_id_;
   Budget::Account& account_;
   const std::function<void()> wake_;
+  const std::shared_ptr<Presence> presence_;
   const Redirector redirect_;
   RefusedWrites refused_writes_;
   std::map<LogId, LogQueue> queues_;

@@ -50,6 +50,9 @@ bool RequestJob::complete() const {
 
 void RequestJob::Answer(const RequestList::Request& request, Transaction& transaction) {
   const bool writes = request.writes();
+  // A read's first try takes nothing, and a client that has only stopped sending may want it.
+  found_client_gone_ = plan_.waiter && (writes || blocking_.again) && plan_.waiter->HasEnded();
+  if (found_client_gone_) return;
   transaction.AllowRows(writes ? kMostRowsOfWrite : kMostRowsOfRead);
   used_keys_.clear();
   if (plan_.keepers) tally_.emplace(*plan_.keepers);
@@ -128,8 +131,7 @@ void RequestJob::RunCommand(const RequestList& list, const RequestList::Request&
   try {
     Call call{transaction,       args,         reply, context_->cursors,
               context_->scripts, script_time_, used,  tally};
-    if (request.command->may_block && &request == &plan_.list->requests().back())
-      call.blocking = &blocking_;
+    if (plan_.waiter) call.blocking = &blocking_;
     call.Run(*request.command);
   } catch (const Abort&) {
     throw;

@@ -4,6 +4,7 @@
 #include "front/resp/budget.h"
 #include "front/resp/cursors.h"
 #include "front/resp/keepers.h"
+#include "front/resp/presence.h"
 #include "front/resp/refused_writes.h"
 #include "front/resp/request_list.h"
 #include "front/resp/scripts.h"
@@ -55,7 +56,9 @@ class RequestJob final : public Job, private Reply::Bound {
     std::shared_ptr<const Keepers> keepers;  // For a confirming user.
     Account account{};
     bool only_first = false;
-    BlockingState blocking;  // Of the list's last request, the only one that may block.
+    // If the list is one command that may block: its client, and what its last try left.
+    std::shared_ptr<Presence> waiter;
+    BlockingState blocking;
   };
 
   RequestJob(Plan plan, std::shared_ptr<JobContext> context,
@@ -79,7 +82,9 @@ class RequestJob final : public Job, private Reply::Bound {
   size_t room_wanted() const { return room_wanted_; }
   // It stopped at a request that only reads, and is too long for the log's turn.
   bool met_long_read() const { return met_long_read_; }
-  // It has a wish if the last request is to wait.
+  // It did not run its blocking command, since nobody would get the reply.
+  bool found_client_gone() const { return found_client_gone_; }
+  // It has a wish if that command is to wait.
   BlockingState& blocking() { return blocking_; }
 
  private:
@@ -109,6 +114,7 @@ class RequestJob final : public Job, private Reply::Bound {
   std::optional<KeeperTally> tally_;  // Likewise.
   size_t room_wanted_ = 0;
   bool met_long_read_ = false;
+  bool found_client_gone_ = false;
   BlockingState blocking_ = plan_.blocking;
 };
 

@@ -15,6 +15,9 @@ constexpr size_t kOutputBytesBeforeLogin = 16 * kKiB;
 // About what a pending wait holds besides its arguments: coroutine frames and a timer.
 constexpr size_t kBytesPerWait = 2 * kKiB;
 
+constexpr std::string_view kNoRoomToWait =
+    "ERR the node has no room to keep this command waiting; send less behind it";
+
 // A web page can make a browser post to a loopback port, with commands in the body.
 bool LooksLikeHttp(BytesView word) { return Is(word, "post") || Is(word, "host:"); }
 
@@ -38,12 +41,14 @@ void NoteRejected(Client& client, const Command& command, Args args, const Rejec
 
 }  // namespace
 
-Session::Session(Node& node, std::string address, std::function<void()> wake)
+Session::Session(Node& node, std::string address, std::function<void()> wake,
+                 std::function<bool()> has_hung_up)
     : node_(node),
       wake_(std::move(wake)),
       account_(node.jobs->budget, wake_),
       pipeline_(
           node, ++node.last_client_id, account_, wake_,
+          std::make_shared<Presence>(std::move(has_hung_up)),
           [this](uint16_t slot, const Address& owner) { return client_.Redirect(slot, owner); }),
       client_{node, pipeline_, node.last_client_id, std::move(address), [this] {
                 killed_ = true;
@@ -94,14 +99,23 @@ void Session::Advance() {
   node_.backlog_bytes += request_bytes_;
   pipeline_bytes_ = request_bytes_ + pipeline_.reply_bytes();
   UpdateAccount();
+  if (pipeline_.asleep_bytes() > 0 && !MayStayAsleep()) pipeline_.RefuseAsleep(kNoRoomToWait);
+}
+
+// A blocked command may wait for ever, and perhaps for a client that needs the memory to wake it.
+bool Session::MayStayAsleep() const {
+  const size_t kept = pipeline_.asleep_bytes() + InputBytes() + client_.watching.held_bytes();
+  return kept <= account_.allowance() || account_.HasRoomForLong();
+}
+
+size_t Session::InputBytes() const {
+  return client_.quitting ? 0 : Budget::Account::ChargeFor(parser_.held_bytes());
 }
 
 void Session::UpdateAccount() {
   const size_t multi_bytes = client_.multi ? client_.multi->commands.bytes() : 0;
-  const size_t input_bytes =
-      client_.quitting ? 0 : Budget::Account::ChargeFor(parser_.held_bytes());
   const size_t lone_bytes = lone_running() ? PrepaidBytes() : 0;
-  account_.Hold(input_bytes + multi_bytes + client_.watching.held_bytes() + lone_bytes +
+  account_.Hold(InputBytes() + multi_bytes + client_.watching.held_bytes() + lone_bytes +
                 pipeline_bytes_ + output_.size() + sending_bytes_);
 }
 
@@ -211,8 +225,9 @@ void Session::Dispatch(Args args, Reply& reply) {
       reply.Status("QUEUED");
     } else if (command.on_keys) {
       const uint16_t slot = client_.SlotFor(command, args);
-      pipeline_.Extend(slot, client_.service()).Add(&command, args, slot, client_.protocol);
-      if (command.may_block && command.may_block(args)) pipeline_.NoteMayBlock();
+      const bool may_block = command.may_block && command.may_block(args);
+      pipeline_.Extend(slot, client_.service(), may_block)
+          .Add(&command, args, slot, client_.protocol);
     } else if (command.overlaps) {
       StartWait(command, args);
     } else if (command.alone) {

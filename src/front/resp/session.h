@@ -8,19 +8,20 @@ namespace harbor::resp {
 // One connection without its socket: bytes in, bytes out.
 class Session {
  public:
-  // `wake` asks for Step to be called soon, and must not call it itself.
-  Session(Node& node, std::string address, std::function<void()> wake);
+  // `wake` asks for Step to be called soon, and must not call it itself. For `has_hung_up`, see
+  // Presence.
+  Session(
+      Node& node, std::string address, std::function<void()> wake,
+      std::function<bool()> has_hung_up = [] { return false; });
   ~Session();
 
-  // Follow each of these four with Step.
+  // Follow each of these three with Step.
   void Feed(BytesView bytes, Instant kept_until = {});  // See Job::kept_until.
-  // No more will be fed. The requests that are complete still run.
+  // No more will be fed. The requests that are complete still run, up to a blocking pop.
   void EndInput() {
     input_ended_ = true;
-    NoteHangUp();
+    pipeline_.EndInput();
   }
-  // The client has closed its side, though some of its input may be yet to be fed.
-  void NoteHangUp() { pipeline_.EndInput(); }
   // What TakeOutput last gave has been sent.
   void OutputSent() { sending_bytes_ = 0; }
 
@@ -44,7 +45,6 @@ class Session {
   bool blocked() const {
     return lone_running() || pipeline_.has_late_replies() || pipeline_.blocked();
   }
-  bool awaits_key() const { return pipeline_.awaits_key(); }
   // It holds memory for a request or a large transaction that the client has yet to finish.
   bool expects_more() const;
   // It has taken every whole request, and holds a part of another.
@@ -78,6 +78,8 @@ class Session {
   Task<Bytes> Answer(const Command& command, const std::vector<Bytes>& words);
   void Advance();
   void UpdateAccount();
+  size_t InputBytes() const;
+  bool MayStayAsleep() const;
   size_t OutputRoom() const;
 
   Node& node_;
