@@ -102,6 +102,7 @@ def test_init_describes_many_machines_and_never_overwrites(tmp_path):
     assert password not in output + config.read_text()
     for secret in [tmp_path / "dr-tls/admin.password", *tmp_path.rglob("*.key")]:
         assert stat.S_IMODE(secret.stat().st_mode) == 0o600
+    assert not config.stat().st_mode & stat.S_IRWXO
 
     authority = (tmp_path / "dr-tls/ca.key").read_bytes()
     assert "exists" in harbor(*init, expect=1).stderr

@@ -55,6 +55,23 @@ std::string ErrorOf(const std::string& text) {
   return "no error";
 }
 
+TEST(Config, AFileThatIsCutShortChangesNoUser) {
+  const User user{.name = "payments",
+                  .password_hash = HashPassword("secret"),
+                  .access = Access::kReadWrite,
+                  .confirms = true,
+                  .follows = true};
+  const std::string whole = std::string(kFile) + UserText(user);
+  for (size_t size = kFile.size(); size < whole.size(); ++size) {
+    const std::string cut = whole.substr(0, size);
+    if (ErrorOf(cut) != "no error") continue;
+    for (const User& read : ParseConfig(cut, kPath).clients.users) {
+      EXPECT_TRUE(read == user) << cut.substr(kFile.size());
+    }
+  }
+  EXPECT_TRUE(ParseConfig(whole, kPath).clients.users == std::vector{user});
+}
+
 TEST(Config, FillsInDefaultsAndResolvesPathsFromTheFile) {
   const Config config = ParseConfig(kFile, kPath);
   EXPECT_EQ(config.core.open_log.retention, 90s);

@@ -141,11 +141,12 @@ std::string NodesText(const Config& config, std::span<const NodeConfig> nodes) {
   return text;
 }
 
+// A required key comes last, so that an entry that is cut short is refused, and does not pass for a
+// user who needs no confirmation.
 std::string UserText(const User& user) {
-  return fmt::format("\n[[users]]\nname = \"{}\"\naccess = \"{}\"\npassword_hash = \"{}\"\n{}{}",
-                     user.name, AccessText(user.access), user.password_hash,
-                     user.confirms ? "confirm = true\n" : "",
-                     user.follows ? "follow = true\n" : "");
+  return fmt::format("\n[[users]]\nname = \"{}\"\naccess = \"{}\"\n{}{}password_hash = \"{}\"\n",
+                     user.name, AccessText(user.access), user.confirms ? "confirm = true\n" : "",
+                     user.follows ? "follow = true\n" : "", user.password_hash);
 }
 
 std::string ReplaceEntry(std::string_view text, std::string_view list, std::string_view name,
@@ -189,7 +190,8 @@ std::string ConfigText(const Config& config) {
 
 Config SaveConfig(const fs::path& path, std::string_view text) {
   Config config = ParseConfig(text, path);
-  const mode_t mode = fs::exists(path) ? static_cast<mode_t>(fs::status(path).permissions()) : 0644;
+  // A new file may get hashes of passwords at any time.
+  const mode_t mode = fs::exists(path) ? static_cast<mode_t>(fs::status(path).permissions()) : 0640;
   fs::create_directories(config.path.parent_path());
   WriteWholeFile(config.path, text, mode);
   return config;
