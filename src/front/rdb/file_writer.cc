@@ -82,11 +82,21 @@ void FileWriter::Finish() {
   }
   AppendLittle(buffer_, checksum);
   Flush();
-  Require(fsync(descriptor_) == 0 && rename(unfinished_path_.c_str(), path_.c_str()) == 0);
-  unfinished_path_.clear();
+  Require(fsync(descriptor_) == 0);
+  TakeName();
   close(descriptor_);
   descriptor_ = open(std::filesystem::absolute(path_).parent_path().c_str(), O_RDONLY | O_CLOEXEC);
   Require(descriptor_ >= 0 && fsync(descriptor_) == 0);
+}
+
+// The name is claimed first, since a rename that refuses to replace does not work on NFS.
+void FileWriter::TakeName() {
+  const std::string whole = std::exchange(unfinished_path_, "");
+  const int claim = open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
+  if (claim < 0 || close(claim) != 0 || rename(whole.c_str(), path_.c_str()) != 0) {
+    Fail(Fault::kIo, "cannot write {}: {}; the whole export is in {}", path_.string(),
+         std::strerror(errno), whole);
+  }
 }
 
 void FileWriter::Flush() {

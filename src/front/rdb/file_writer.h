@@ -17,6 +17,7 @@ class FileWriter {
 
   // A key's parts come together, and in order.
   void Add(const KeyPart& part);
+  // If the name was taken meanwhile, it keeps the file under another, which its error gives.
   void Finish();
 
   bool is_within_key() const { return value_.has_value(); }
@@ -24,6 +25,7 @@ class FileWriter {
   uint64_t size() const { return written_ + buffer_.size(); }
 
  private:
+  void TakeName();
   void Flush();
   void WriteAt(uint64_t offset, BytesView bytes) const;
   void Require(bool succeeded) const;
