@@ -8,7 +8,7 @@ import pytest
 from harness import HARBOR, ReplyError, Writer, harbor, wait_until
 
 BELOW = replace(harbor, path=HARBOR.with_name("harbor_below"))
-CEILINGS = {BELOW: 1, harbor: 2}
+CEILINGS = {BELOW: 1, harbor: 3}
 SITES = ("dr", "primary")
 
 
@@ -74,7 +74,7 @@ def test_a_pair_rolls_forward_back_and_forward_under_load(start_pair, tmp_path):
                "-c", pair.config("primary"))
         roll(harbor, pair, nodes[1::2], promoted, pair.stop)
         assert "finalize it first" in finalize(pair, "dr", expect=1).stderr
-        assert finalize(pair, "primary").stdout == "primary is now at level 2.\nFinalize dr next.\n"
+        assert finalize(pair, "primary").stdout == "primary is now at level 3.\nFinalize dr next.\n"
         assert_refuses_lists(pair, "dr")
         finalize(pair, "dr")
         assert pair.client("dr").call("RPUSH", "list", "a") == 1
@@ -83,7 +83,7 @@ def test_a_pair_rolls_forward_back_and_forward_under_load(start_pair, tmp_path):
     assert promoted.broken_connections <= len(pair.names("dr")) // 2
     assert_both_hold(pair, "dr", "primary", forward, back, promoted)
     assert pair.client("primary").call("LRANGE", "list", 0, -1) == [b"a"]
-    assert "already at level 2" in finalize(pair, "dr").stdout
+    assert "already at level 3" in finalize(pair, "dr").stdout
 
     pair.stop("dr-0")
     for verb in (["node", "dr-0"], ["checkpoint"]):
@@ -96,7 +96,7 @@ def test_status_says_why_a_peer_at_a_lower_level_gets_nothing(start_pair):
     def upgrade(site):
         pair.kill(*pair.names(site))
         harbor("start", "--dir", pair.dir, *pair.names(site))
-        wait_until(lambda: set(upgrade_status(pair, site)["nodes"].values()) == {2})
+        wait_until(lambda: set(upgrade_status(pair, site)["nodes"].values()) == {3})
 
     upgrade("primary")
     assert upgrade_status(pair, "primary")["peers"] == {"dr": {"level": 1, "ceiling": 1}}
