@@ -123,7 +123,8 @@ class BlockingOnASmallNodeTest : public SessionTest {
 TEST_F(BlockingOnASmallNodeTest, AWaiterKeepsNothingOfTheRequestsBeforeIt) {
   for (int i = 0; i < 20; ++i) {
     Caller& waiter = Connect();
-    waiter.SendBytes(Encode({"SET", "{b}request", large}) + Encode({"BLPOP", "b", "0"}));
+    waiter.SendBytes(Encode({"SET", "{b}request", Bytes(200'000, 'r')}) +
+                     Encode({"BLPOP", "b", "0"}));
     ASSERT_EQ(waiter.Replies(), "+OK");
   }
   EXPECT_EQ(node().counters.blocked, 20);
