@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
+#include "log/commit/record_limits.h"
 #include "mirror/admission.h"
 #include "mirror/bundler.h"
 
 namespace harbor {
 namespace {
+
+static_assert(kMaxLandingBytes <= kMaxPieceBytes);
 
 NewPiece CheckedPieceOf(LandingBatch batch) {
   if (batch.term == TermId{} || batch.chunk.bytes.size() > kMaxLandingBytes ||

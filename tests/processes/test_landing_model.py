@@ -32,6 +32,15 @@ def test_weakened_grants_fail(defines):
     assert "nothing_lost fails" in found or "no_stale_read fails" in found
 
 
+def test_a_streams_trim_holds():
+    assert "no property fails" in check("--model=stream_trim")
+
+
+@pytest.mark.parametrize("weakening", ["TRIM_EARLY", "MOVE_ALL", "KEEP_NOTHING"])
+def test_a_weakened_trim_fails(weakening):
+    assert "nothing_lost fails" in check(f"--model=stream_trim {weakening}")
+
+
 OWN_LOSS = "--model=own_grant STREAMS=1 GRANTS=1 LOSS"
 OWN_OLD_LOSS = f"{OWN_LOSS} POSITIONS=1 EPOCHS=3"
 OWN_HEDGES = "--model=own_grant EPOCHS=1 GRANTS=1"

@@ -68,6 +68,7 @@ Task<Collected> FoundPieces::AnswerOnceRead(Collect request) {
     const bool is_news = piece.grant == request.grant && piece.chunk.last > request.shown;
     if (piece.log == request.log && is_news) answer.chunks.push_back(piece.chunk);
   }
+  DropRepeats(answer.chunks);
   co_return answer;
 }
 

@@ -2,6 +2,7 @@
 
 #include "cluster/members/placement.h"
 #include "core/runtime/ticks.h"
+#include "log/commit/record_limits.h"
 #include "log/directory/loss.h"
 #include "log/landing/voiding.h"
 
@@ -13,10 +14,11 @@ constexpr size_t kMaxRawBytesOfLog = 16 * kMiB;
 // A quiet log stores seldom, so a lander holds more for many of them than for a few busy ones.
 constexpr size_t kRoomPerLog = 512 * kKiB;
 constexpr size_t kMostRoomFactor = 4;
-// One commit takes all that came during the last, or slow commits would cap the stream's rate.
-constexpr size_t kRecordBytes = 1 * kMiB;
 // A takeover reads them all.
-constexpr size_t kMaxSealedExtents = 8;
+constexpr size_t kUsualSealedExtents = 8;
+// But a stream may be this many times as long as what it holds. To make it shorter, a lander would
+// move pieces that are about to be freed, or move the same ones for ever.
+constexpr size_t kLengthPerHeldByte = 2;
 // Less than this part of an extent, such as idle logs' heartbeats, is not worth keeping more for.
 constexpr size_t kFewSealedExtents = 2;
 constexpr size_t kLeftoverDivisor = 128;
@@ -77,7 +79,8 @@ Task<> Lander::Replay(FoundPieces& found) {
 void Lander::ReplayLastRecords(const TakenOver& taken) {
   for (const Chunk& record : taken.last_records) {
     for (Piece& piece : PiecesOf(record)) {
-      if (taken.unsure) unsure_.push_back(piece);
+      // One that was being moved is committed in an earlier record.
+      if (taken.unsure && !hold_.Has(piece)) unsure_.push_back(piece);
       hold_.Add(std::move(piece), record.first);
     }
   }
@@ -108,6 +111,9 @@ std::optional<Error> Lander::WhyNotTake(const NewPiece& batch) {
   if (!HasRoom(context.cluster)) return Error(Fault::kNoSpace, "the cluster's disks are full");
   const LogId log = batch.piece.log;
   if (Raw(log) >= state().settings.logs) return Error(Fault::kInvalid, "there is no such log");
+  if (batch.piece.chunk.bytes.size() > kMaxPieceBytes) {
+    return Error(Fault::kInvalid, "this batch is not for a lander");
+  }
   if (!hold_.IsOpen(log, batch.piece.grant, batch.term)) {
     hold_.WantOwner(log);
     held_more_.Notify();
@@ -178,15 +184,17 @@ Task<> Lander::CommitBatches() {
       co_await arrived_.Wait();
     }
     if (const Instant due = std::max(from_owners_.AwaitsUntil(), from_peers_.AwaitsUntil());
-        Now() < due && waiting_bytes_ < kRecordBytes) {
+        Now() < due && waiting_bytes_ < kMaxRecordBytes) {
       co_await arrived_.Wait(due);
       continue;
     }
     const auto turn = co_await committing_.Lock();
+    // One commit takes all that came during the last, or slow commits would cap the stream's rate.
     std::vector<Piece> pieces;
-    for (size_t bytes = 0; pieces.size() < waiting_.size() && bytes < kRecordBytes;) {
-      pieces.push_back(std::move(waiting_[pieces.size()].piece));
-      bytes += pieces.back().chunk.bytes.size() + sizeof(Piece);
+    RecordRoom room;
+    for (Waiting& next : waiting_) {
+      if (!room.TryToAdd(next.piece)) break;
+      pieces.push_back(std::move(next.piece));
     }
     const Position record = co_await Commit(pieces);
     // Receipts are matched to pieces by their order, so nothing else may take from the line.
@@ -242,27 +250,47 @@ Task<> Lander::RemindOwners() {
 }
 
 Position Lander::LastRecordToMove() const {
+  const size_t extent_bytes = context.options.extent_bytes;
+  // A short one costs a takeover a read all the same.
+  const auto length_of = [&](const Segment& segment) {
+    return std::max<size_t>(state().extents.at(segment.extent).payload_bytes,
+                            std::min(extent_bytes, kMaxRecordBytes));
+  };
+  size_t length = 0;
+  for (const Segment& segment : state().segments) {
+    length += length_of(segment);
+  }
   Position last = 0;
   size_t left = state().segments.size();
   for (const Segment& segment : state().segments) {
     if (left <= kFewSealedExtents) break;
-    const size_t little = context.options.extent_bytes / kLeftoverDivisor;
-    if (left-- <= kMaxSealedExtents && hold_.ChunkBytesThrough(segment.last) > little) break;
+    const bool is_long = left > kUsualSealedExtents && length > kLengthPerHeldByte * hold_.bytes();
+    if (!is_long && hold_.ChunkBytesThrough(segment.last) > extent_bytes / kLeftoverDivisor) break;
     last = segment.last;
+    length -= length_of(segment);
+    --left;
   }
   return last;
+}
+
+// New batches get their turn between any two records.
+Task<> Lander::MovePiecesThrough(Position record) {
+  while (true) {
+    const auto turn = co_await committing_.Lock();
+    const std::vector<Piece> pieces = hold_.MoveSome(record, writer->end().position + 1);
+    if (pieces.empty()) co_return;
+    co_await Commit(pieces);
+  }
 }
 
 Task<> Lander::KeepTrimmed() {
   while (true) {
     co_await SleepUntil(NextTick(kTrimInterval));
+    if (const Position last = LastRecordToMove(); last != 0) co_await MovePiecesThrough(last);
     Position through = 0;
     {
+      // A record's pieces are held only after it is committed.
       const auto turn = co_await committing_.Lock();
-      if (const Position oldest = LastRecordToMove(); oldest != 0) {
-        const std::vector<Piece> pieces = hold_.PiecesThrough(oldest);
-        if (!pieces.empty()) hold_.Moved(oldest, co_await Commit(pieces));
-      }
       through = hold_.OldestRecord().value_or(writer->end().position + 1) - 1;
     }
     catalog.ExpectTrimThrough(writer->end().position);

@@ -8,6 +8,9 @@ namespace harbor {
 
 // The owner of a landing stream. It commits the small batches of many logs in one stripe and
 // confirms them, so that a watermark waits for no log's owner. The owners collect them later.
+//
+// Invariant, which testkit/model/stream_trim.pml checks: a record is trimmed only once each of its
+// pieces is stored by its log, or is in a later record that is committed.
 class Lander : public LogStore {
  public:
   static Task<std::unique_ptr<Lander>> Open(LogContext& context, Repairer& repairer,
@@ -50,6 +53,7 @@ class Lander : public LogStore {
   Task<> RemindOwners();
   // Pieces through it are committed again, so that their extents can go. 0 if none are.
   Position LastRecordToMove() const;
+  Task<> MovePiecesThrough(Position record);
   Task<> KeepTrimmed();
 
   LandingHold hold_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/members/landing_streams.h"
+#include "log/landing/stream_records.h"
 
 namespace harbor {
 namespace {
@@ -84,6 +85,7 @@ Collected LandingHold::Answer(const Collect& request) const {
       answer.chunks.push_back(piece.chunk);
     }
   }
+  DropRepeats(answer.chunks);
   return answer;
 }
 
@@ -127,14 +129,14 @@ std::optional<Position> LandingHold::OldestRecord() const {
   return oldest;
 }
 
-std::vector<Piece> LandingHold::PiecesThrough(Position record) const {
-  std::vector<Piece> pieces;
-  for (const auto& [id, log] : logs_) {
-    for (const Held& held : log.pieces) {
-      if (held.record <= record) pieces.push_back(held.piece);
-    }
-  }
-  return pieces;
+bool LandingHold::Has(const Piece& piece) const {
+  const auto name = [](const Piece& one) {
+    return std::tuple(one.grant, one.chunk.first, one.chunk.last);
+  };
+  const auto log = logs_.find(piece.log);
+  return log != logs_.end() && std::ranges::any_of(log->second.pieces, [&](const Held& held) {
+           return name(held.piece) == name(piece);
+         });
 }
 
 size_t LandingHold::ChunkBytesThrough(Position record) const {
@@ -147,13 +149,19 @@ size_t LandingHold::ChunkBytesThrough(Position record) const {
   return bytes;
 }
 
-void LandingHold::Moved(Position through, Position record) {
+std::vector<Piece> LandingHold::MoveSome(Position through, Position record) {
   HARBOR_CHECK(record > through);
+  std::vector<Piece> pieces;
+  RecordRoom room;
   for (auto& [id, log] : logs_) {
     for (Held& held : log.pieces) {
-      if (held.record <= through) held.record = record;
+      if (held.record > through) continue;
+      if (!room.TryToAdd(held.piece)) return pieces;
+      pieces.push_back(held.piece);
+      held.record = record;
     }
   }
+  return pieces;
 }
 
 }  // namespace harbor

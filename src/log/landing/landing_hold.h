@@ -38,10 +38,11 @@ class LandingHold {
   size_t logs() const { return logs_with_pieces_; }
   size_t RawBytesOf(LogId log) const;
   std::optional<Position> OldestRecord() const;
-  // For committing them again, so that one stuck log does not keep the stream from being trimmed.
-  std::vector<Piece> PiecesThrough(Position record) const;
+  bool Has(const Piece& piece) const;
   size_t ChunkBytesThrough(Position record) const;
-  void Moved(Position through, Position record);
+  // Yields one record's worth of the pieces in records through `through`, and counts them as being
+  // in `record`. Until that is committed, OldestRecord must not be acted on.
+  std::vector<Piece> MoveSome(Position through, Position record);
 
  private:
   struct Held {

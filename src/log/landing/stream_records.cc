@@ -1,5 +1,6 @@
 #include "log/landing/stream_records.h"
 
+#include "log/commit/record_limits.h"
 #include "log/format/formats.h"
 
 namespace harbor {
@@ -28,8 +29,16 @@ Task<> ReadExtent(LogContext& context, Extent extent, StoredPieces& pieces) {
 
 }  // namespace
 
+bool RecordRoom::TryToAdd(const Piece& piece) {
+  HARBOR_CHECK(BytesInRecord(piece) <= kMaxRecordBytes);
+  if (used_ + BytesInRecord(piece) > kMaxRecordBytes) return false;
+  used_ += BytesInRecord(piece);
+  return true;
+}
+
 Chunk RecordOf(const std::vector<Piece>& pieces, Position position) {
   Chunk record{.first = position, .last = position, .bytes = Pack(pieces)};
+  HARBOR_CHECK(record.bytes.size() <= kMaxRecordBytes);
   size_t tiny_bytes = 0;
   for (const Piece& piece : pieces) {
     if (IsTinyAndPlain(piece.chunk)) tiny_bytes += piece.chunk.bytes.size();
@@ -66,6 +75,13 @@ Task<StoredPieces> ReadPieces(LogContext& context, std::vector<Extent> extents) 
     *read->result;
   }
   co_return pieces;
+}
+
+void DropRepeats(std::vector<Chunk>& chunks_of_grant) {
+  const auto span = [](const Chunk& chunk) { return std::pair(chunk.first, chunk.last); };
+  std::ranges::sort(chunks_of_grant, {}, span);
+  const auto repeats = std::ranges::unique(chunks_of_grant, {}, span);
+  chunks_of_grant.erase(repeats.begin(), repeats.end());
 }
 
 Mishaps MishapsToTell(Mishaps recorded, const Lineage& ancestors, Epoch since) {

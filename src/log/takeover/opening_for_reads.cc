@@ -1,4 +1,5 @@
 #include "cluster/members/landing_streams.h"
+#include "log/commit/record_limits.h"
 #include "log/directory/loss.h"
 #include "log/takeover/last_segment.h"
 #include "log/takeover/opening.h"
@@ -6,8 +7,17 @@
 namespace harbor {
 namespace {
 
-// etcd takes requests of 1.5 MiB. This has room for a landing stream's record.
+// etcd takes requests of 1.5 MiB.
 constexpr size_t kMaxPointerBytes = 1400 * kKiB;
+static_assert(kMaxStripeOfNewPieces + 128 * kKiB < kMaxPointerBytes);
+
+// A lander may complete an unsure stripe, and show it. That is no news if its pieces were moved:
+// either it is committed, or the records that they came from are still there.
+bool MustKeepLastStripe(const LogContext& context, const Inheritance& found) {
+  return found.last_is_unsure && IsLandingStream(context.claim.log()) &&
+         (found.last_stripes.empty() ||
+          found.last_stripes.back().payload.size() <= kMaxStripeOfNewPieces);
+}
 
 // Later takeovers will demand all that it covers, so etcd must have what the holders may lose.
 Task<> RecordEnd(LogContext& context, const Inheritance& found) {
@@ -17,9 +27,7 @@ Task<> RecordEnd(LogContext& context, const Inheritance& found) {
   if (!found.last_is_unsure && IsWhole(found.state, last)) {
     pointer.committed = std::max(pointer.committed, last);
   }
-  // A lander may complete an unsure stripe, and show it.
-  const bool must_keep = found.last_is_unsure && IsLandingStream(context.claim.log());
-  if (!must_keep && PackMeta(pointer).size() > kMaxPointerBytes) {
+  if (!MustKeepLastStripe(context, found) && PackMeta(pointer).size() > kMaxPointerBytes) {
     for (Pointer::End* end : {&pointer.ends->open, &pointer.ends->spare}) {
       // Only a stripe that may be torn is this large. Its entries are withheld, or else marked, and
       // then it is committed or they have landed. So the next takeover may judge it afresh.
