@@ -1,14 +1,19 @@
-# A branch that is written until OOM can stall the mirror on tiny disks (open)
+# A branch that was written until OOM, or kept long, stalled the mirror
 
 **Found by** a model that tested branches.
 
-**Showed** With disks of 256 MiB, a branch took 93 MB. Overwrites at 2.5 MB/s then filled the rest, and DR confirmed nothing for 24 s. With 512 MiB there was no stall.
+**Showed** With disks of 256 MiB, a branch took 93 MB. Overwrites at 2.5 MB/s then filled the rest, and DR confirmed nothing for 24 s. In simulation the stall never ended.
 
-**Cause** The room that a branch leaves does not follow the mirror's rate. Probably it was less than the entries that a full standby keeps for 15 s.
+**Cause** A branch stopped growing, but nothing made it give room back. Traced in simulation: of about 900 KiB on each disk, the branch held 356 and the mirror's own tables 32. The landing stream held 197 and did not shrink in 40 s.
+Its log's stripes came and went, which fits a log that cannot store what has landed, and so cannot free the stream. Merges had nothing to free, so this was not [the lack of room for one](disks-too-full-for-any-merge.md).
 
-**Tried** Stopping the branch a whole reserve sooner, which stays. The stall was then 18 s.
+**Fix** One function, `WhatGivesWay`, now orders all that gives up room, and history, trims, branches and `status` ask it. One node drops the branches of drills once history is spent and the disks are still tight, and all branches once they are full.
+It takes the same steps as `branch drop`, and also finishes a `drop` that was killed. A branch that a `restore` reads goes last, since history may no longer have its moment.
 
-**Test** `OpenBug.ABranchThatIsWrittenUntilItIsFullStallsTheMirror` is an expected failure. There a write waits up to 1.8 s beside a full branch, and 0.08 s without. The simulator did not show a stall as long as the real one.
-`Branches.GetNoSpaceWhileTheMirrorStillHasSome` checks the room that is left.
+**Wrong guesses** Stopping the branch a whole reserve sooner, which stays, only shortened the stall to 18 s.
+Dropping any branch as soon as disks were tight dropped an empty one for nothing, and its changes of settings made one write wait 1.1 s on the test's tiny disks. So branches that hold almost nothing now stay until the disks are full.
 
-**It can be worse than that.** In `OpenBug.ABranchThatIsWrittenUntilItIsFullStallsTheMirror` at 34c2442, DR stopped confirming at the 31st of 150 writes. Each of the four writes that we watched then waited its full 10 s, and the test's length fits a stall that never ends. That is not traced.
+**Test** `Branches.OneThatIsWrittenUntilItIsFullDoesNotStallTheMirror`, `Branches.OneThatIsKeptTooLongGoesAfterHistoryAndBeforeTheDisksAreFull`, `Branches.AllGoOnceTheDisksAreFullThoughTheNodeThatDropsThemDies` and `GivingWay.FollowsTheTable`.
+`testkit/model/branches.pml` has the node beside the commands.
+
+**Cost** A drill can lose its branch, even to another program that fills the disks for a moment. A drop must commit a few small records, so it cannot finish on devices with no free byte, or below full width.

@@ -14,6 +14,7 @@
 #include "log/takeover/census_tree.h"
 #include "log/takeover/newcomers.h"
 #include "node/branch_remains.h"
+#include "node/branch_shedding.h"
 #include "node/clock_keeper.h"
 #include "node/completeness.h"
 #include "node/etcd_witness.h"
@@ -170,7 +171,7 @@ class RunningCore final : public Core {
   Task<> HostLogs() {
     std::ignore = co_await Try(cluster_.etcd_runs().Refresh());
     co_await FirstOf(host_->Run(), EraseEndedBranches(cluster_, *store_),
-                     cluster_.etcd_runs().Follow());
+                     ShedBranches(cluster_, *store_), cluster_.etcd_runs().Follow());
   }
 
   Task<> HandOverEverything() {

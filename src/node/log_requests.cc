@@ -343,6 +343,7 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   HandleInLog(server, host, Rewind);
   HandleInLog(server, host, ListRowsOf);
   HandleInLog(server, host, PinToLend);
+  HandleInLog(server, host, SayIfHistoryIsSpent);
   HandleInLog(server, host, LendFiles);
   HandleInLog(server, host, LendEntries);
   HandleInLog(server, host, LocateLent);

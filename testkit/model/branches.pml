@@ -1,9 +1,11 @@
 /* Two branches of one log, one after the other, at the same ports and with the same records in etcd:
- * the rules of src/cluster/members/branch.h, src/log/owner/lending.cc and src/cli/operate/branches.cc.
+ * the rules of src/cluster/members/branch.h, src/log/owner/lending.cc, src/cli/operate/branches.cc
+ * and src/node/branch_drop.cc.
  *
  * The parent moves on, and deletes each table that it has replaced unless a pin has it. Commands are killed at
  * any step. The owner of a branch's log may hear nothing for any time, and answers clients while it can. Nodes
  * erase what etcd shows to have ended. etcd is lost or put back once, and `recover` rebuilds it from the logs.
+ * A node may drop a branch for its room at any time, beside the commands.
  *
  * Each of these weakenings must fail:
  *   IGNORE_PINS     the parent deletes whatever it has replaced
@@ -14,6 +16,7 @@
  *   PARENTS_ONLY    `recover` reads no branch's directory
  *   SKIP_LOGS       `drop` does not wait for the branch's log to bind kClosing
  *   SKIP_PARENT     `drop` does not wait for a parent to bind it
+ *   SHED_AT_ONCE    a node that needs the room ends an open branch in one step
  *
  * Assumed: only a log's last owner can commit or prove a read (takeover.pml), so one owner stands for all.
  * A pin is made whole or not at all (past.pml). No log binds, and no command runs, on an etcd that went back.
@@ -120,6 +123,27 @@ active proctype disaster() {
 
 /* A command goes on once `condition` holds, or is killed, or gives up. */
 #define STEP(condition, action) if :: atomic { !etcd_is_old && (condition) -> action } :: goto again fi
+
+inline shed(n) {
+  if
+  :: etcd.stage[n] == PINNING || etcd.stage[n] == FILLING -> SET(n, NONE)
+#ifdef SHED_AT_ONCE
+  :: etcd.stage[n] == OPEN -> SET(n, NONE); dropping[n] = true; dropped[n] = true
+#else
+  :: etcd.stage[n] == OPEN -> SET(n, CLOSING); dropping[n] = true
+#endif
+  :: etcd.stage[n] == CLOSING && bound[n].stage[n] == CLOSING && parent.stage[n] == CLOSING ->
+     SET(n, NONE); dropped[n] = true
+  :: else
+  fi
+}
+
+active proctype shedder() {
+  do
+  :: atomic { !etcd_is_old -> shed(0) }
+  :: atomic { !etcd_is_old -> shed(1) }
+  od
+}
 
 active proctype operator() {
   byte n;

@@ -18,6 +18,7 @@ def test_the_rules_hold():
     ("PARENTS_ONLY", "writes_stay"),
     ("SKIP_LOGS", "no_answer_after_drop"),
     ("SKIP_PARENT", "no_answer_after_drop"),
+    ("SHED_AT_ONCE", "no_answer_after_drop"),
 ])
 def test_a_weakened_rule_fails(weakening, broken):
     assert f"{broken} fails" in check(f"--model=branches {weakening}")

@@ -2,10 +2,11 @@
 
 #include <numeric>
 
+#include "cluster/members/giving_way.h"
 #include "cluster/members/landing_streams.h"
-#include "cluster/members/placement.h"
 #include "core/runtime/backoff.h"
 #include "log/owner/branch_messages.h"
+#include "node/branch_drop.h"
 
 namespace harbor {
 namespace {
@@ -14,7 +15,6 @@ using Stage = Branch::Stage;
 
 // A few seconds of replay, and a flush.
 constexpr CallOptions kFillCall{.timeout = 60s};
-constexpr uint32_t kParentsAsked = 16;
 
 Stage StageOf(const Settings& settings, const Branch& branch) {
   const Branch* found = settings.branches.Numbered(branch.number);
@@ -104,38 +104,40 @@ Task<> AwaitBound(Site& site, LogId log, uint64_t version) {
   co_await site.CallOwner(DescribeLog{log, version});
 }
 
-// The answer also proves that no earlier owner can commit or read.
-Task<> CloseLog(Site& site, const LogStatus& log, uint64_t version) {
-  // Its takeover has fenced what is left of it, and will go no further.
-  if (log.has_lost && !log.open) co_return;
-  co_await AwaitBound(site, log.id, version);
-}
+class CommandsDropper final : public BranchDropper {
+ public:
+  explicit CommandsDropper(Site& site) : site_(site) {}
 
-// One is enough, since `recover` takes the latest settings that any log has.
-Task<> AwaitAnyParent(Site& site, uint64_t version) {
-  Gather<> parents;
-  for (uint32_t log = 0; log < std::min(site.settings().logs, kParentsAsked); ++log) {
-    parents.Add(log, AwaitBound(site, LogId{log}, version));
+  const Settings& settings() const override { return site_.settings(); }
+  Task<> Update(std::function<void(Settings&)> change) override {
+    co_await site_.Update(std::move(change));
   }
-  while (auto answer = co_await parents.Next()) {
-    if (answer->result.ok()) break;
-    if (parents.pending() == 0) *answer->result;
+  Task<> AwaitBound(LogId log, uint64_t settings_version) override {
+    return harbor::AwaitBound(site_, log, settings_version);
   }
-}
+  Task<std::set<LogId>> FindLostLogs(Branch branch) override {
+    std::set<LogId> lost;
+    for (const LogStatus& log : co_await LogsOfBranch(site_, std::move(branch))) {
+      if (log.has_lost && !log.open) lost.insert(log.id);
+    }
+    co_return lost;
+  }
 
-Task<> EndUnlessServed(Site& site, const Branch& branch, Stage latest) {
+ private:
+  Site& site_;
+};
+
+Task<> EndUnlessServed(Site& site, const Branch& branch) {
   co_await site.Update([&](Settings& settings) {
     const Branch* found = settings.branches.Numbered(branch.number);
-    if (found != nullptr && found->stage <= latest && found->stage != Stage::kOpen) {
-      settings.branches.End(branch.number);
-    }
+    if (found != nullptr && found->stage < Stage::kOpen) settings.branches.End(branch.number);
   });
 }
 
 }  // namespace
 
 void RequireRoomForBranch(const Site& site) {
-  if (!IsDownTo(site.view(), Headroom::kLow)) return;
+  if (!MustGiveWay(site.view(), GiveWay::kBranchGrowth)) return;
   Fail(Fault::kNoSpace, "{} has too little free space for a branch", site.name());
 }
 
@@ -145,12 +147,12 @@ Task<Branch> MakeBranch(Site& site, BranchOrder order) {
   if (const Branch* named = site.settings().branches.Named(order.name)) {
     const Branch earlier = *named;
     co_await (earlier.stage == Stage::kClosing ? DropBranch(site, earlier)
-                                               : EndUnlessServed(site, earlier, Stage::kFilling));
+                                               : EndUnlessServed(site, earlier));
   }
   Branch branch = co_await Record(site, order);
   Filling filling(site, branch, order);
   Result<> filled = co_await Try(filling.Run());
-  if (!filled.ok()) std::ignore = co_await Try(EndUnlessServed(site, branch, Stage::kFilling));
+  if (!filled.ok()) std::ignore = co_await Try(EndUnlessServed(site, branch));
   *filled;
   branch.stage = Stage::kFilling;
   co_return branch;
@@ -170,24 +172,14 @@ Task<> OpenBranch(Site& site, Branch branch) {
 }
 
 Task<> DropBranch(Site& site, Branch branch) {
-  const Settings closing = co_await site.Update([&](Settings& settings) {
-    const Branch* found = settings.branches.Numbered(branch.number);
-    if (found == nullptr || found->stage == Stage::kClosing) return;
-    if (found->stage != Stage::kOpen) return settings.branches.End(branch.number);
-    settings.branches.Advance(branch.number, Stage::kClosing);
-  });
+  const Settings closing = co_await site.Update(
+      [&](Settings& settings) { BeginDrop(settings.branches, branch.number); });
   if (closing.branches.HasEnded(branch.number)) co_return;
   if (closing.branches.Numbered(branch.number) == nullptr) {
     Fail(Fault::kUnavailable, "etcd has lost the branch; run 'harbor recover', and then this");
   }
-  const std::vector<LogStatus> logs = co_await LogsOfBranch(site, branch);
-  auto closed = co_await Try(site.ForEachLog<void>(
-      [&](LogId parent) { return CloseLog(site, logs[Raw(parent)], closing.version); }));
-  // Another command may have finished the work.
-  if (site.settings().branches.HasEnded(branch.number)) co_return;
-  *closed;
-  co_await AwaitAnyParent(site, closing.version);
-  co_await EndUnlessServed(site, branch, Stage::kClosing);
+  CommandsDropper dropper(site);
+  co_await FinishDrop(dropper, branch, closing.version);
   if (!site.settings().branches.HasEnded(branch.number)) {
     Fail(Fault::kUnavailable, "etcd's contents were rebuilt meanwhile; run this again");
   }

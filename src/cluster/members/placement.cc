@@ -255,6 +255,8 @@ bool AvoidsSlowNodes(const Cluster& cluster) {
 
 bool HasRoom(const Cluster& cluster) { return CanPlaceBelow(cluster, Fullness::kFull); }
 
+bool HasRoom(const View& view) { return CanPlaceBelow(view, Fullness::kFull); }
+
 bool HasReserveToSpare(const Cluster& cluster) { return CanPlaceBelow(cluster, Fullness::kShort); }
 
 bool HasRoomForDeletes(const Cluster& cluster) {

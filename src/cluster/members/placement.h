@@ -43,6 +43,7 @@ bool AvoidsSlowNodes(const Cluster& cluster);
 
 // False if an extent could be placed only by using full nodes.
 bool HasRoom(const Cluster& cluster);
+bool HasRoom(const View& view);
 // The same for nodes that are short of reserve.
 bool HasReserveToSpare(const Cluster& cluster);
 // And for those whose reserve is exhausted.

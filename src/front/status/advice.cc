@@ -90,7 +90,8 @@ void AdviseOnBranches(const Report& report, AdviceList& advice) {
         {report.branches_lack_space ? Severity::kWarning : Severity::kNote, "branch",
          fmt::format("Branch {} keeps the tables that this cluster has since replaced{}.", name,
                      report.branches_lack_space ? ", and disks are filling" : ""),
-         "Once it has served, free them with `harbor branch drop`."});
+         "Once it has served, free them with `harbor branch drop`. Harbor drops it before the "
+         "disks are full."});
   }
 }
 

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <cstring>
 
+#include "cluster/members/giving_way.h"
 #include "cluster/members/health.h"
 #include "cluster/members/landing_streams.h"
 #include "cluster/members/placement.h"
@@ -352,7 +353,7 @@ HistoryReport ReportHistory(const Survey& survey, std::span<const Holding> logs)
     history.since_ms = all.since_ms;
     history.reach_ms = std::max<int64_t>(survey.time_ms - *all.since_ms, 0);
   }
-  history.giving_way = keep_ms > floor_ms && IsDownTo(survey.view, Headroom::kTight);
+  history.giving_way = keep_ms > floor_ms && MustGiveWay(survey.view, GiveWay::kOldestHistory);
   return history;
 }
 
@@ -428,7 +429,7 @@ Report BuildReport(const Survey& survey) {
   if (report.source) report.source->lag.current = report.current;
   report.repair = ReportRepair(survey, claims, report.stripes.logs_unsurveyed == 0);
   std::ranges::transform(settings.branches.all, std::back_inserter(report.branches), &Branch::name);
-  report.branches_lack_space = IsDownTo(survey.view, Headroom::kLow);
+  report.branches_lack_space = MustGiveWay(survey.view, GiveWay::kBranchGrowth);
   report.backup = ReportBackup(survey, std::span(claims).first(settings.logs));
   report.history = ReportHistory(survey, std::span(claims).first(settings.logs));
   report.storage = ReportStorage(report.nodes, claims);

@@ -1,5 +1,6 @@
 #include "log/directory/log_context.h"
 
+#include "cluster/members/giving_way.h"
 #include "cluster/members/landing_streams.h"
 #include "cluster/members/placement.h"
 #include "core/base/checksum.h"
@@ -89,7 +90,7 @@ bool LogContext::FullWidth() const {
 }
 
 bool LogContext::MustLeaveSpace() const {
-  return IsBranchLog(claim.log()) && IsDownTo(cluster.view(), Headroom::kLow);
+  return IsBranchLog(claim.log()) && MustGiveWay(cluster.view(), GiveWay::kBranchGrowth);
 }
 
 bool LogContext::LacksNodes() const {

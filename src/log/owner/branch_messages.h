@@ -30,6 +30,15 @@ struct FillBranchLog {
   HARBOR_FIELDS(log, time_ms);
 };
 
+// From the node that would drop branches for want of room, to each parent. See HistoryKeeper.
+struct IsHistorySpent {
+  static constexpr std::string_view kMethod = "branch.is_history_spent";
+  using Reply = bool;
+
+  LogId log{};
+  HARBOR_FIELDS(log);
+};
+
 // The rest go from a branch's log to its parent.
 
 struct Loan {

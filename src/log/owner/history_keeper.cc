@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/members/placement.h"
+#include "cluster/members/giving_way.h"
 
 namespace harbor {
 namespace {
@@ -11,6 +11,9 @@ namespace {
 Duration RestAfterShedding(const PastStretch& stretch) {
   return std::clamp<Duration>(1ms * (stretch.until_ms - stretch.since_ms) / 100, 1s, 1min);
 }
+
+// The same after the last, before branches go.
+constexpr Duration kFreeingTime = 5s;
 
 }  // namespace
 
@@ -33,8 +36,15 @@ RunningTime HistoryKeeper::Clock() const {
 }
 
 Pressure HistoryKeeper::PressureNow() const {
-  if (!HasRoom(context_.cluster)) return Pressure::kFull;
-  return IsDownTo(context_.cluster.view(), Headroom::kTight) ? Pressure::kSome : Pressure::kNone;
+  const GiveWay step = WhatGivesWay(RoomOf(context_.cluster.view()));
+  if (step >= GiveWay::kAllThatIsSpare) return Pressure::kFull;
+  return step >= GiveWay::kOldestHistory ? Pressure::kSome : Pressure::kNone;
+}
+
+bool HistoryKeeper::IsSpent() const {
+  const DirectoryState& state = directory_.state();
+  return Now() >= gave_way_at_ + kFreeingTime && !PlanLapse(state, Pressure::kSome) &&
+         PlanForgetting(state, Clock().ran_ms, Pressure::kSome).empty();
 }
 
 std::optional<Remembering> HistoryKeeper::WhatToRemember() const {
@@ -52,6 +62,7 @@ Task<> HistoryKeeper::Tidy() {
   while (std::optional<Unpinning> lapse = PlanLapse(directory_.state(), PressureNow())) {
     spdlog::warn("log {} stops holding entries for a backup that has not fetched them",
                  Raw(context_.claim.log()));
+    gave_way_at_ = Now();
     co_await directory_.Commit({.unpin = std::move(lapse)}).Get();
   }
 }
@@ -65,6 +76,7 @@ Task<> HistoryKeeper::TidyStretches() {
   if (plan.empty()) co_return;
   const PastStretch& oldest = state.past.stretches.front();
   if (pressure != Pressure::kNone && plan.stretches.front() == oldest.high.position) {
+    gave_way_at_ = Now();
     may_shed_at_ = Now() + RestAfterShedding(oldest);
     spdlog::warn("log {} gives up its oldest history, since disks are filling",
                  Raw(context_.claim.log()));

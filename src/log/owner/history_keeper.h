@@ -15,6 +15,8 @@ class HistoryKeeper {
   std::optional<Remembering> WhatToRemember() const;
   // Drops and thins out what is due, of history and of what is held for backups.
   Task<> Tidy();
+  // Whether it has no more room to give, and has had time to free what it gave.
+  bool IsSpent() const;
 
  private:
   RunningTime Clock() const;
@@ -26,6 +28,7 @@ class HistoryKeeper {
   const Instant opened_at_ = Now();
   const int64_t ran_before_ms_;
   Instant may_shed_at_;
+  Instant gave_way_at_ = Instant::min();
 };
 
 }  // namespace harbor

@@ -47,6 +47,10 @@ Task<Empty> PinToLend(OpenLog& parent, PinForBranch request) {
   co_return {};
 }
 
+Task<bool> SayIfHistoryIsSpent(OpenLog& parent, IsHistorySpent /*request*/) {
+  co_return parent.trimmer.history().IsSpent();
+}
+
 Task<Loan> LendFiles(OpenLog& parent, BorrowFiles request) {
   co_await AwaitBound(parent, request.branch, Branch::Stage::kFilling);
   const DirectoryState& state = parent.state();

@@ -9,6 +9,7 @@
 namespace harbor {
 
 Task<Empty> PinToLend(OpenLog& parent, PinForBranch request);
+Task<bool> SayIfHistoryIsSpent(OpenLog& parent, IsHistorySpent request);
 Task<Loan> LendFiles(OpenLog& parent, BorrowFiles request);
 Task<std::vector<Chunk>> LendEntries(OpenLog& parent, BorrowEntries request);
 Task<std::vector<Extent>> LocateLent(OpenLog& parent, LocateExtents request);

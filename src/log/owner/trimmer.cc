@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "cluster/members/giving_way.h"
 #include "cluster/members/placement.h"
 #include "log/format/step_back.h"
 #include "log/takeover/takeover.h"
@@ -65,10 +66,12 @@ Duration Trimmer::AgeOf(const Checkpoint& checkpoint) const {
 Trimmer::Keep Trimmer::WhatToKeep() {
   const WallMs complete_ms = context_.cluster.view().complete_ms;
   if (std::exchange(complete_ms_, complete_ms) != complete_ms) cut_moved_at_ = Now();
-  if (HasRoom(context_.cluster)) return Keep::kForRetention;
-  const bool holds_up_source =
+  RoomFacts facts = RoomOf(context_.cluster.view());
+  facts.holds_up_source =
       Now() >= cut_moved_at_ + kStuckCut && Now() < batch_offered_at_ + kSilentSource;
-  return holds_up_source ? Keep::kForPeers : Keep::kForPromotion;
+  const GiveWay step = WhatGivesWay(facts);
+  if (step >= GiveWay::kWayBack) return Keep::kForPeers;
+  return step >= GiveWay::kAllThatIsSpare ? Keep::kForPromotion : Keep::kForRetention;
 }
 
 Task<> Trimmer::Tidy() {

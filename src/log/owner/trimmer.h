@@ -30,6 +30,7 @@ class Trimmer {
   Mutex& turn() { return turn_; }
   // A source has offered entries, whether or not they fit.
   void NoteBatch() { batch_offered_at_ = Now(); }
+  const HistoryKeeper& history() const { return history_; }
 
  private:
   // What a trim leaves. Each keeps all that the one before it does.

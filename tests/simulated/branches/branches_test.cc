@@ -2,11 +2,12 @@
 
 #include "cli/operate/branches.h"
 
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include <random>
 
 #include "cluster/members/landing_streams.h"
+#include "cluster/members/placement.h"
 #include "node/log_host.h"
 #include "testkit/simulator/clocks_fixture.h"
 #include "testkit/simulator/command.h"
@@ -372,14 +373,15 @@ Duration LongestWaitOnTinyDisks(bool fills_branch) {
     node.machine.drive().capacity = node.machine.drive().UsedBytes() + 896 * kKiB;
   }
   const auto set = [&](Node& owner, LogId log, int key, int seed) {
-    drill.RunFor(20ms);
     return drill.Attempt(owner.machine.Call(SubmitNoise(owner, log, key, seed)));
   };
   for (int key = 0; fills_branch && key < 500; ++key) {
-    std::ignore = set(drill.OwnerOf(branch), branch, key, key);
+    drill.RunFor(20ms);
+    if (Node* owner = drill.dr().Owner(branch)) std::ignore = set(*owner, branch, key, key);
   }
   Duration longest{};
   for (int i = 0; i < 150; ++i) {
+    drill.RunFor(20ms);
     const Position last = *set(drill.Owner(drill.primary()), Scenario::kLog, 0, i);
     const Duration began = drill.world().elapsed();
     drill.RunUntil([&] { return drill.Watermark() >= last; }, 10s);
@@ -388,10 +390,75 @@ Duration LongestWaitOnTinyDisks(bool fills_branch) {
   return longest;
 }
 
-TEST(OpenBug, ABranchThatIsWrittenUntilItIsFullStallsTheMirror) {
+TEST(Branches, OneThatIsWrittenUntilItIsFullDoesNotStallTheMirror) {
   EXPECT_LT(LongestWaitOnTinyDisks(/*fills_branch=*/false), 500ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(LongestWaitOnTinyDisks(/*fills_branch=*/true), 500ms),
-                          "Longest");
+  EXPECT_LT(LongestWaitOnTinyDisks(/*fills_branch=*/true), 500ms);
+}
+
+Task<Position> OverwriteNoise(Drill& drill, int key, int seed) {
+  Node& owner = drill.Owner(drill.primary());
+  return owner.machine.Call(SubmitNoise(owner, Drill::kLog, key, seed));
+}
+
+TEST(Branches, OneThatIsKeptTooLongGoesAfterHistoryAndBeforeTheDisksAreFull) {
+  constexpr int kKeys = 100;
+  Plan plan = WithSmallTables();
+  plan.options.blocks.disk_reserve = 2 * kMiB;
+  plan.engine.buffer_bytes = 256 * kKiB;
+  Drill drill(plan);
+  const auto overwrite_all = [&](int round) {
+    Position last = 0;
+    for (int key = 0; key < kKeys; ++key) {
+      last = *drill.Attempt(OverwriteNoise(drill, key, round * kKeys + key));
+    }
+    drill.AwaitWatermark(last);
+    drill.Checkpoint(drill.dr());
+  };
+  overwrite_all(0);
+  drill.Create();
+  overwrite_all(1);
+  drill.dr().ChangeSettings(
+      [](Settings& settings) { settings.history = HistoryPolicy{24h / 1ms}; });
+  overwrite_all(2);
+  const auto has_history = [&] { return !StateOf(drill, drill.dr()).past.stretches.empty(); };
+  ASSERT_TRUE(has_history());
+
+  for (Node& node : drill.dr().nodes()) {
+    node.machine.drive().capacity = node.machine.drive().UsedBytes() + 5 * kMiB;
+  }
+  bool outlived_history = false;
+  // Another program fills the disks.
+  while (!drill.dr().view().settings.branches.all.empty()) {
+    ASSERT_TRUE(HasRoom(drill.dr().view()));
+    outlived_history = !has_history();
+    for (Node& node : drill.dr().nodes()) {
+      node.machine.drive().capacity -= 96 * kKiB;
+    }
+    drill.RunFor(1s);
+  }
+  EXPECT_TRUE(outlived_history);
+  drill.AwaitWatermark(drill.Write(5));
+  drill.drills().Finish();
+}
+
+TEST(Branches, AllGoOnceTheDisksAreFullThoughTheNodeThatDropsThemDies) {
+  Drill drill;
+  const LogId log = drill.Create();
+  drill.Use(log);
+  Console console(drill.dr());
+  *drill.Attempt(MakeBranch(console, {"export", *drill.Attempt(FindPastMoment(console, {}))}));
+  const uint64_t capacity = drill.dr().nodes().front().machine.drive().capacity;
+  for (Node& node : drill.dr().nodes()) {
+    sim::Drive& drive = node.machine.drive();
+    drive.capacity = drive.UsedBytes() + drill.plan().options.blocks.disk_reserve / 2;
+  }
+  drill.Await("the drop", [&] { return FindOpen(drill.dr().view()) == nullptr; });
+  drill.dr().Owner(Drill::kLog)->machine.LosePower();
+  drill.Await("both ends", [&] { return drill.dr().view().settings.branches.all.empty(); });
+  for (Node& node : drill.dr().nodes()) {
+    node.machine.drive().capacity = capacity;
+  }
+  drill.End();
 }
 
 TEST(Branches, LostDataOfOneStopsNeitherTheMirrorNorTheDrop) {

@@ -23,10 +23,11 @@ Plan WithLargeBatches(Code code, uint32_t logs, size_t extent_bytes) {
   plan.engine.buffer_bytes = 16 * kMiB;
   plan.options.open_log.heartbeat_interval = 24h;
   plan.options.open_log.extent_bytes = extent_bytes;
+  plan.options.open_log.store_interval = 50ms;
   return plan;
 }
 
-// Its standby's log 0 is never reminded to collect.
+// Its standby's log 0 cannot collect.
 class StuckLog : public Scenario {
  public:
   explicit StuckLog(Plan plan) : Scenario(std::move(plan)) {
@@ -34,11 +35,11 @@ class StuckLog : public Scenario {
       AwaitWatermark(Write());
     }
     RunFor(3s);
-    intercept = [](const Message& message) { return Fate{.lost = IsReminder(message)}; };
+    intercept = [](const Message& message) { return Fate{.lost = IsCollection(message)}; };
   }
 
-  static bool IsReminder(const Message& message) {
-    return message.method == Remind::kMethod && Unpack<Remind>(message.request).log == kLog;
+  static bool IsCollection(const Message& message) {
+    return message.method == Collect::kMethod && Unpack<Collect>(message.request).log == kLog;
   }
 
   Node& LandersNode() { return *dr().Owner(kStream); }
@@ -85,6 +86,7 @@ TEST(MovedPieces, FillRecordsOfBoundedSizeAndThenRest) {
     EXPECT_LE(bytes, kMaxRecordBytes);
   }
   scenario.dr().Boot(scenario.LandersNode());
+  scenario.intercept = nullptr;
   EXPECT_GE(scenario.ReadAll(scenario.dr()), last);
   scenario.Finish();
 }
@@ -114,8 +116,8 @@ TEST_P(TornLargeRecord, OfAnEarlierReleaseIsReadWithAnyFourNodesOff) {
   const std::span missed = std::span(nodes).subspan(GetParam());
   scenario.intercept = [missed](const Scenario::Message& message) {
     const bool misses = std::ranges::count(missed, message.to.name, &Node::name) > 0;
-    return Scenario::Fate{.lost =
-                              StuckLog::IsReminder(message) || (misses && AppendsEntries(message))};
+    return Scenario::Fate{.lost = StuckLog::IsCollection(message) ||
+                                  (misses && AppendsEntries(message))};
   };
   const std::vector<Piece> moved(2 * kMiB / newest.chunk.bytes.size(), newest);
   *scenario.Attempt(

@@ -1,0 +1,186 @@
+#include "node/branch_shedding.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/members/etcd_memory.h"
+#include "cluster/members/giving_way.h"
+#include "core/runtime/for_each.h"
+#include "log/owner/branch_messages.h"
+#include "mirror/own_settings.h"
+#include "node/branch_drop.h"
+#include "node/log_messages.h"
+#include "node/status_messages.h"
+
+namespace harbor {
+namespace {
+
+using Stage = Branch::Stage;
+
+constexpr Duration kAskAgainInterval = 1s;
+// For one branch's space to be freed, and for that to be known, before the next goes.
+constexpr Duration kFreeingTime = 5s;
+constexpr size_t kLogsAtOnce = 128;
+// Branches are small if they hold less than this part of the disks' reserves.
+constexpr uint64_t kSmallDivisor = 8;
+
+// The owner of the first log that has one. No harm is done if two nodes think so.
+bool IsInCharge(const Cluster& cluster) {
+  for (uint32_t log = 0; log < cluster.settings().logs; ++log) {
+    const Member* owner = cluster.view().Find(cluster.view().OwnerOf(LogId{log}).node);
+    if (owner != nullptr && owner->Alive()) return owner->id() == cluster.self();
+  }
+  return false;
+}
+
+GiveWay StepThatTakes(const Branch& branch) {
+  if (branch.stage == Stage::kClosing) return GiveWay::kNothing;
+  return branch.stage == Stage::kOpen ? GiveWay::kOpenBranches : GiveWay::kAllThatIsSpare;
+}
+
+std::optional<Branch> NextToGo(const View& view, const RoomFacts& facts) {
+  const std::vector<Branch>& all = view.settings.branches.all;
+  const auto first = std::ranges::min_element(all, {}, StepThatTakes);
+  if (first == all.end() || StepThatTakes(*first) > WhatGivesWay(facts)) return std::nullopt;
+  return *first;
+}
+
+// As far as the view can tell.
+bool OneMayBeDue(const View& view) {
+  if (view.settings.branches.all.empty() || IsMarkedAsRestored(view)) return false;
+  RoomFacts worst = RoomOf(view);
+  worst.history_is_spent = true;
+  return NextToGo(view, worst).has_value();
+}
+
+class Shedder final : public BranchDropper {
+ public:
+  Shedder(Cluster& cluster, const BlockStore& store) : cluster_(cluster), store_(store) {}
+
+  // Yields whether one was due.
+  Task<bool> DropNext() {
+    if (!co_await AnyParentWrites()) co_return false;
+    const std::optional<Branch> branch = NextToGo(cluster_.view(), co_await LearnFacts());
+    if (!branch) co_return false;
+    if (branch->stage != Stage::kClosing) {
+      spdlog::warn("branch {} is being dropped, since the cluster needs its room", branch->name);
+      co_await Update([&](Settings& next) { BeginDrop(next.branches, branch->number); });
+    }
+    const Branch* left = settings().branches.Numbered(branch->number);
+    if (left != nullptr && left->stage == Stage::kClosing) {
+      co_await FinishDrop(*this, *left, settings().version);
+    }
+    co_return true;
+  }
+
+  const Settings& settings() const override { return cluster_.settings(); }
+
+  Task<> Update(std::function<void(Settings&)> change) override {
+    return ChangeOwnSettings(cluster_, [change, seen = settings().version](Settings& stored) {
+      if (stored.version < seen) Fail(Fault::kUnavailable, "etcd's contents were lost or replaced");
+      change(stored);
+    });
+  }
+
+  Task<> AwaitBound(LogId log, uint64_t settings_version) override {
+    co_await CallOwner(DescribeLog{log, settings_version});
+  }
+
+  Task<std::set<LogId>> FindLostLogs(Branch branch) override {
+    std::set<LogId> lost;
+    for (const auto& [id, log] : co_await StatusOf(Branches{{branch}}.Logs(settings().logs))) {
+      if (log.has_lost && !log.open) lost.insert(id);
+    }
+    co_return lost;
+  }
+
+ private:
+  template <class Request>
+  Task<typename Request::Reply> CallOwner(const Request& request) {
+    return cluster_.Call(cluster_.view().OwnerOf(request.log).node, request);
+  }
+
+  // Leaves out those whose owners do not answer.
+  Task<std::map<LogId, LogStatus>> StatusOf(std::vector<LogId> logs) {
+    std::ranges::sort(logs);
+    std::set<NodeId> owners;
+    Gather<NodeStatus> answers;
+    for (const LogId log : logs) {
+      const NodeId owner = cluster_.view().OwnerOf(log).node;
+      if (owners.insert(owner).second) answers.Add(0, cluster_.Call(owner, GetNodeStatus{}));
+    }
+    std::map<LogId, LogStatus> found;
+    const auto note = [&](const LogStatus& log) {
+      if (!std::ranges::binary_search(logs, log.id)) return;
+      if (log.epoch >= cluster_.view().OwnerOf(log.id).epoch) found[log.id] = log;
+    };
+    while (auto answer = co_await answers.Next()) {
+      if (!answer->result.ok()) continue;
+      std::ranges::for_each(answer->result->logs, note);
+      std::ranges::for_each(answer->result->branch_logs, note);
+    }
+    co_return found;
+  }
+
+  // Asks the logs only if the view does not settle it.
+  Task<RoomFacts> LearnFacts() {
+    if (NextToGo(cluster_.view(), RoomOf(cluster_.view()))) co_return RoomOf(cluster_.view());
+    const bool is_spent = co_await IsAllHistorySpent();
+    const bool are_small = is_spent && co_await AreBranchesSmall();
+    RoomFacts facts = RoomOf(cluster_.view());
+    facts.history_is_spent = is_spent;
+    facts.branches_are_small = are_small;
+    co_return facts;
+  }
+
+  // A parent's past has the tables that only its pins keep.
+  Task<bool> AreBranchesSmall() {
+    std::vector<LogId> logs = settings().branches.Logs(settings().logs);
+    for (uint32_t parent = 0; parent < settings().logs; ++parent) {
+      logs.push_back(LogId{parent});
+    }
+    const std::map<LogId, LogStatus> found = co_await StatusOf(logs);
+    uint64_t bytes = 0;
+    for (const auto& [id, log] : found) {
+      bytes += IsBranchLog(id) ? log.health.data_bytes : log.past.bytes;
+    }
+    const Code code = settings().code;
+    const uint64_t on_each_disk = bytes * code.width() / code.k / cluster_.view().members.size();
+    co_return found.size() == logs.size() &&
+        on_each_disk < store_.usage().reserve_bytes / kSmallDivisor;
+  }
+
+  // A log that does not answer may have more.
+  Task<bool> IsAllHistorySpent() {
+    auto answers = co_await ForEach<bool>(settings().logs, kLogsAtOnce, [this](size_t log) {
+      return CallOwner(IsHistorySpent{static_cast<LogId>(log)});
+    });
+    co_return std::ranges::all_of(answers, [](auto& spent) { return spent.ok() && *spent; });
+  }
+
+  // Otherwise etcd may be from a backup, or too few nodes are up for a drop to free anything.
+  Task<bool> AnyParentWrites() {
+    for (uint32_t log = 0; log < settings().logs; ++log) {
+      auto parent = co_await Try(CallOwner(DescribeLog{LogId{log}}));
+      if (parent.ok() && parent->writable) co_return true;
+    }
+    co_return false;
+  }
+
+  Cluster& cluster_;
+  const BlockStore& store_;
+};
+
+}  // namespace
+
+Task<> ShedBranches(Cluster& cluster, const BlockStore& store) {
+  Shedder shedder(cluster, store);
+  while (true) {
+    while (!OneMayBeDue(cluster.view()) || !IsInCharge(cluster)) {
+      co_await cluster.changed().Wait();
+    }
+    Result<bool> dropped = co_await Try(shedder.DropNext());
+    co_await Sleep(dropped.ok() && *dropped ? kFreeingTime : kAskAgainInterval);
+  }
+}
+
+}  // namespace harbor
