@@ -1,6 +1,7 @@
 import pytest
 
 from harness import HARBOR, Pair, PortRange, Site
+from harness.imports import SMALL_SITE, Target
 from harness.sources import Servers
 
 
@@ -74,3 +75,13 @@ def servers(tmp_path):
     started = Servers(tmp_path)
     yield started
     started.close()
+
+
+@pytest.fixture
+def target(init_site):
+    """A small primary to import into."""
+    made = Target(init_site("target", *SMALL_SITE).start_all())
+    yield made
+    if made.running:
+        made.running.kill()
+        made.running.wait()

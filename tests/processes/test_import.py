@@ -9,53 +9,10 @@ import time
 
 import pytest
 
-from harness import ClusterClient, ReplyError, harbor, wait_until
+from harness import ClusterClient, ReplyError, wait_until
 from harness.client import slot_of
-from harness.sources import Tripwire, assert_same, call, contents_of, contents_of_harbor, fill
-
-SMALL_SITE = ["--role", "primary", "--nodes", 4, "--domain-per-node", "--logs", 4]
-
-
-class Target:
-    def __init__(self, site):
-        self.site = site
-        self.client = site.client()
-        self.log = site.dir / "import.log"
-        self.running = None
-
-    def run(self, source, *options, expect=0):
-        url = source if "://" in source else f"redis://{source}"
-        done = self.site.run("import", "--from", url, *options, expect=expect)
-        return done.stdout + done.stderr
-
-    def launch(self, source, *options):
-        self.log.write_text("")
-        self.running = harbor.launch(self.log, "import", "-c", self.site.config,
-                                     "--from", f"redis://{source}", *options)
-
-    def wait_for(self, text, times=1):
-        def said():
-            assert self.running.poll() is None, self.log.read_text()
-            return self.log.read_text().count(text) >= times
-
-        wait_until(said, text)
-
-    def end(self, how, expect=0):
-        self.running.send_signal(how)
-        assert self.running.wait(120) == expect, self.log.read_text()
-        return self.log.read_text()
-
-    def assert_same_as(self, *primaries):
-        assert_same(contents_of_harbor(self.site.client()), contents_of(*primaries))
-
-
-@pytest.fixture
-def target(init_site):
-    made = Target(init_site("target", *SMALL_SITE).start_all())
-    yield made
-    if made.running:
-        made.running.kill()
-        made.running.wait()
+from harness.imports import SMALL_SITE, Target, named_keys
+from harness.sources import Tripwire, assert_same, call, contents_of_harbor, fill
 
 
 @contextlib.contextmanager
@@ -93,10 +50,6 @@ def writing(*nodes):
     finally:
         stop.set()
         thread.join()
-
-
-def named_keys(output):
-    return sorted(re.findall(r'^key "(.*?)"', output, re.MULTILINE))
 
 
 @pytest.mark.parametrize("kind", ["redis", "valkey"])

@@ -172,7 +172,8 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
       // A server repeats the arguments of a command that it does not know, a password too.
       Bytes& text = replies_[i].text;
       text = text.substr(0, text.find(", with args"));
-      Fail(Fault::kRefused, "{} failed: {}", greetings_[i][0], replies_[i].Describe());
+      Fail(replies_[i].MayPass() ? Fault::kUnreachable : Fault::kRefused, "{} failed: {}",
+           greetings_[i][0], replies_[i].Describe());
     }
     BecomeReady();
   }

@@ -97,6 +97,13 @@ bool Reply::IsRefusal() const {
   return IsError() && std::ranges::count(kRefusals, word) > 0;
 }
 
+bool Reply::MayPass() const {
+  static constexpr BytesView kWords[] = {"MOVED",   "ASK",  "TRYAGAIN",   "CLUSTERDOWN",
+                                         "LOADING", "BUSY", "MASTERDOWN", "UNCONFIRMED"};
+  return IsError() && (std::ranges::count(kWords, text.substr(0, text.find(' '))) > 0 ||
+                       text.starts_with("ERR max number of clients"));
+}
+
 std::optional<std::string> Reply::MovedTo() const {
   if (!IsError() || !text.starts_with("MOVED ")) return std::nullopt;
   return text.substr(text.rfind(' ') + 1);

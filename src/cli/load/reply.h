@@ -22,6 +22,8 @@ struct Reply {
   bool IsStatus(BytesView status) const { return kind == Kind::kStatus && text == status; }
   // Whether this is an error which promises that the command had no effect.
   bool IsRefusal() const;
+  // Whether an error says that the server cannot answer for now, or for that key.
+  bool MayPass() const;
   // The address in a MOVED error.
   std::optional<std::string> MovedTo() const;
   // A short, printable form for messages.

@@ -70,7 +70,7 @@ std::vector<SlotRange> Router::ReadMap(Client& client, const std::string& server
     Fail(Fault::kRefused, "{} wants a password (--password-file or HARBOR_PASSWORD): {}", server,
          map.Describe());
   }
-  if (map.IsRefusal()) Fail(Fault::kUnavailable, "{}: {}", server, map.Describe());
+  if (map.IsRefusal() || map.MayPass()) Fail(Fault::kUnavailable, "{}: {}", server, map.Describe());
 
   const std::lock_guard lock(mutex_);
   if (map.IsError()) {

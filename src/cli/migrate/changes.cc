@@ -12,6 +12,7 @@ namespace {
 using load::Reply;
 using NoteKey = std::function<void(const Bytes&)>;
 
+constexpr const char* kChannel = "__redis__:invalidate";
 constexpr Duration kPollGap = 20ms;
 constexpr size_t kManyBytes = 64 * kMiB;
 constexpr size_t kMostBytes = kGiB;
@@ -34,19 +35,20 @@ class Tracking {
       AwaitAnswers();
       Send(connection,
            {"CLIENT", "TRACKING", "ON", "BCAST", "REDIRECT", std::to_string(last_number_)});
-      Send(connection, {"SUBSCRIBE", "__redis__:invalidate"});
+      Send(connection, {"SUBSCRIBE", kChannel});
       AwaitAnswers();
     }
   }
 
-  // A server reports a turn's changes at the end of that turn, so perhaps after a pong of it, but
-  // before the next.
-  void Poll(const NoteKey& note) {
+  // A server reports a turn's changes at the end of that turn, so perhaps after an answer in it,
+  // but before the next. One that cannot save its data would refuse a PING.
+  int64_t Poll(const NoteKey& note) {
     note_ = note;
     for (load::Connection& connection : connections_) {
-      Send(connection, {"PING"});
+      Send(connection, {"SUBSCRIBE", kChannel});
     }
     AwaitAnswers();
+    return flushes_;
   }
 
  private:
@@ -66,7 +68,7 @@ class Tracking {
 
   void Hear(const Reply& reply) {
     if (reply.IsError()) {
-      Fail(MayPass(reply) ? Fault::kUnavailable : Fault::kRefused,
+      Fail(reply.MayPass() ? Fault::kUnavailable : Fault::kRefused,
            "it does not let CLIENT TRACKING report changes: {}", reply.Describe());
     }
     if (reply.items.empty() || reply.At(0).text != "message") {
@@ -74,7 +76,7 @@ class Tracking {
       --unanswered_;
       return;
     }
-    if (!reply.At(2).Is(Reply::Kind::kArray)) Fail(Fault::kUnavailable, "it has been flushed");
+    if (!reply.At(2).Is(Reply::Kind::kArray)) ++flushes_;
     for (const Reply& key : reply.At(2).items) {
       note_(key.text);
     }
@@ -85,6 +87,7 @@ class Tracking {
   NoteKey note_ = [](const Bytes&) {};
   int64_t unanswered_ = 0;
   int64_t last_number_ = 0;
+  int64_t flushes_ = 0;
   std::optional<Error> failure_;
 };
 
@@ -99,7 +102,7 @@ class LogTails {
     ReadPage(0, [](const Bytes&) {});
   }
 
-  void Poll(const NoteKey& note) {
+  int64_t Poll(const NoteKey& note) {
     const std::vector<int64_t> ends = Ends();
     for (size_t log = 0; log < ends.size(); ++log) {
       if (ends[log] < read_through_[log])
@@ -107,6 +110,7 @@ class LogTails {
       while (read_through_[log] < ends[log] && ReadPage(log, note)) {
       }
     }
+    return 0;  // Harbor has no flush.
   }
 
  private:
@@ -173,7 +177,7 @@ void Changes::Listen(const std::stop_token& stop) {
     lock.unlock();
     std::optional<Error> failure;
     try {
-      poll_(std::bind_front(&Changes::Add, this));
+      flushes_ = poll_(std::bind_front(&Changes::Add, this));
     } catch (const Error& error) {
       failure = error;
     }

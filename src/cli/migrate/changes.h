@@ -11,8 +11,8 @@ namespace harbor::migrate {
 // the source need not keep them for long.
 class Changes {
  public:
-  // Shows at least the keys that changed before the last call to it.
-  using Poll = std::function<void(const std::function<void(const Bytes&)>& note)>;
+  // Shows at least the keys that changed before the last call to it. Yields the flushes so far.
+  using Poll = std::function<int64_t(const std::function<void(const Bytes&)>& note)>;
 
   explicit Changes(Source& source);
 
@@ -21,6 +21,8 @@ class Changes {
   // Has every key that changed before the call, and since it was last taken. Throws kUnavailable
   // or the like if any may have been missed.
   std::unordered_set<Bytes> Take();
+  // How many flushes have been reported, of any database. Their keys are not listed.
+  int64_t flushes() const { return flushes_; }
 
  private:
   void Listen(const std::stop_token& stop);
@@ -31,6 +33,7 @@ class Changes {
   std::condition_variable_any moved_;
   std::unordered_set<Bytes> keys_;
   size_t bytes_ = 0;
+  std::atomic<int64_t> flushes_ = 0;
   uint64_t polls_begun_ = 0;
   uint64_t polls_ended_ = 0;
   uint64_t polls_wanted_ = 0;

@@ -7,9 +7,18 @@ namespace {
 
 using Wanted = KeyPager::Wanted;
 
-// Keys are read side by side until they are expected to take this much.
-constexpr size_t kRoundBytes = 16 * kMiB;
+// Keys are read side by side until they are expected to take this much here.
+constexpr size_t kMostHeldBytes = 16 * kMiB;
 constexpr int kMostTries = 3;
+
+bool Deletes(const KeyFacts& facts) {
+  return facts.source.type == KeyType::kNone && Decide(facts) == KeyDecision::kWrite;
+}
+
+// If a key outlived its only note, no later run would delete it.
+Notes::Sync SyncBeforeWriting(const KeyFacts& facts) {
+  return facts.note ? Notes::Sync::kLater : Notes::Sync::kNow;
+}
 
 }  // namespace
 
@@ -64,11 +73,16 @@ void Copier::ReadFirstParts(std::vector<Bytes> keys, Wanted wanted,
   while (!open.empty()) {
     std::vector<Question> questions;
     size_t asked = 0;
-    for (size_t bytes = 0; asked < open.size() && bytes < kRoundBytes; ++asked) {
-      bytes += open[asked]->expected_bytes();
-      open[asked]->Ask(questions);
+    size_t bytes = 0;
+    const size_t most_bytes = context_.source.room().round_bytes();
+    for (size_t held = 0; asked < open.size() && held < kMostHeldBytes; ++asked) {
+      const KeyPager& pager = *open[asked];
+      if (asked > 0 && bytes + pager.ExpectedBytes() > most_bytes) break;
+      bytes += pager.ExpectedBytes();
+      held += pager.held_bytes() + pager.ExpectedBytes();
+      pager.Ask(questions);
     }
-    std::vector<load::Reply> replies = Ask(questions);
+    std::vector<load::Reply> replies = Ask(questions, bytes);
     std::span unheard(replies);
     for (size_t i = 0; i < asked; ++i) {
       open[i]->Hear(unheard);
@@ -81,7 +95,7 @@ void Copier::ReadFirstParts(std::vector<Bytes> keys, Wanted wanted,
       }
     }
     std::erase(open, nullptr);
-    if (open.empty() || part_bytes >= kRoundBytes) {
+    if (open.empty() || part_bytes >= kMostHeldBytes) {
       take(std::exchange(parts, {}));
       part_bytes = 0;
     }
@@ -93,7 +107,7 @@ std::optional<KeyPart> Copier::ReadNextPart(KeyPager& pager) {
     if (pager.has_part()) return pager.TakePart();
     std::vector<Question> questions;
     pager.Ask(questions);
-    std::vector<load::Reply> replies = Ask(questions);
+    std::vector<load::Reply> replies = Ask(questions, pager.ExpectedBytes());
     std::span unheard(replies);
     pager.Hear(unheard);
   }
@@ -112,9 +126,9 @@ std::optional<KeyDigest> Copier::ReadDigest(const Bytes& key, Wanted wanted) {
   return std::nullopt;
 }
 
-std::vector<load::Reply> Copier::Ask(std::span<const Question> questions) {
+std::vector<load::Reply> Copier::Ask(std::span<const Question> questions, size_t bytes) {
   if (stop_.stop_requested()) Fail(Fault::kRefused, "the import has stopped");
-  return client_.Ask(questions);
+  return client_.Ask(questions, bytes);
 }
 
 std::vector<KeyFacts> Copier::FactsOf(const std::vector<Bytes>& keys) {
@@ -135,17 +149,46 @@ bool Copier::Settle(const Bytes& key, const KeyFacts& facts, Occasion occasion,
                     std::vector<Notes::Change>& changes) {
   const KeyDecision decision = Decide(facts);
   if (decision == KeyDecision::kConflict) context_.tally.AddFailure(key, DescribeConflict(facts));
+  if (Deletes(facts)) return MayDelete(key);
   if (decision != KeyDecision::kSame) return decision == KeyDecision::kWrite;
-  if (facts.target.type == KeyType::kNone) {
-    if (facts.note) changes.emplace_back(key, std::nullopt);
+  const uint64_t pass = context_.notes.pass();
+  const bool is_missing_here = facts.target.type == KeyType::kNone;
+  const bool is_missing_there = facts.source.type == KeyType::kNone;
+  if (is_missing_here && is_missing_there) {
+    if (const std::optional<Note>& old = facts.note) {
+      const KeyDigest& last = old->after.type == KeyType::kNone ? old->before : old->after;
+      changes.emplace_back(key, Note{pass, old->written_in, last});
+    }
     return false;
   }
   // A comparison allows for clocks that differ a little, so it may miss a real change.
-  const bool may_have_changed =
-      occasion == Occasion::kChange || facts.source.type == KeyType::kNone;
-  if (may_have_changed && facts.source != facts.target && MayWrite(facts)) return true;
-  const uint64_t pass = context_.notes.pass();
-  changes.emplace_back(key, Note{pass, MayWrite(facts) ? pass : 0, {}, facts.target});
+  const bool may_have_changed = occasion == Occasion::kChange || is_missing_there;
+  if (may_have_changed && !is_missing_here && facts.source != facts.target && MayWrite(facts))
+    return true;
+  changes.emplace_back(key, Note{pass, MayWrite(facts) ? pass : 0, {}, facts.source});
+  return false;
+}
+
+void Copier::RequireNotEvicted(const std::vector<Bytes>& keys) {
+  if (context_.source.is_harbor()) return;
+  std::set<std::string> servers;
+  std::vector<Question> questions;
+  for (const Bytes& key : keys) {
+    const uint32_t slot = SlotOf(key);
+    if (servers.insert(context_.source.router().Owner(slot)).second)
+      questions.push_back({slot, {"INFO", "server", "stats"}});
+  }
+  for (const load::Reply& reply : Ask(questions, 0)) {
+    if (reply.IsError())
+      Fail(Fault::kRefused, "the source answered INFO with {}", reply.Describe());
+    context_.evictions.RequireNoMore(ServerInfo(reply.text));
+  }
+}
+
+bool Copier::MayDelete(const Bytes& key) {
+  if (!context_.evictions.ForbidDeletes()) return true;
+  context_.tally.AddFailure(
+      key, "the source may have evicted it, so its copy is kept; --allow-evictions deletes it");
   return false;
 }
 
@@ -163,19 +206,27 @@ void Copier::CopySmall(std::vector<KeyPart> parts, Occasion occasion) {
   std::vector<Bytes> keys(parts.size());
   std::ranges::transform(parts, keys.begin(), &KeyPart::key);
   std::vector<KeyFacts> facts = FactsOf(keys);
+  std::vector<Bytes> gone;
+  for (size_t i = 0; i < parts.size(); ++i) {
+    facts[i].source.Add(parts[i]);
+    if (Deletes(facts[i])) gone.push_back(keys[i]);
+  }
+  if (!gone.empty()) RequireNotEvicted(gone);
+
   const uint64_t pass = context_.notes.pass();
+  Notes::Sync sync = Notes::Sync::kLater;
   std::vector<Notes::Change> changes;
   std::vector<KeyWrite> writes;
   std::vector<size_t> places;
   for (size_t i = 0; i < parts.size(); ++i) {
-    facts[i].source.Add(parts[i]);
     Count(keys[i], facts[i]);
     if (!Settle(keys[i], facts[i], occasion, changes)) continue;
     changes.emplace_back(keys[i], Note{pass, pass, facts[i].target, facts[i].source});
     writes.push_back({std::move(parts[i]), facts[i].target});
     places.push_back(i);
+    sync = std::max(sync, SyncBeforeWriting(facts[i]));
   }
-  context_.notes.Put(changes);
+  context_.notes.Put(changes, sync);
   if (writes.empty()) return;
 
   const std::vector<KeyOutcome> outcomes = context_.target.Write(std::move(writes));
@@ -225,8 +276,12 @@ std::optional<KeyDigest> Copier::WriteInParts(const Bytes& key, KeyFacts facts) 
       context_.tally.AddFailure(key, DescribeConflict(facts));
       break;
     }
+    if (Deletes(facts)) {
+      RequireNotEvicted({key});
+      if (!MayDelete(key)) break;
+    }
     const Notes::Change change(key, Note{pass, pass, before, *written, /*in_parts=*/true});
-    context_.notes.Put({&change, 1});
+    context_.notes.Put({&change, 1}, part->first ? SyncBeforeWriting(facts) : Notes::Sync::kLater);
     const bool is_last = part->last;
     std::vector<KeyWrite> writes;
     writes.push_back({std::move(*part), before});
@@ -251,9 +306,7 @@ void Copier::ReadBack(const std::vector<Bytes>& keys, std::span<const KeyDigest>
   for (size_t i = 0; i < keys.size(); ++i) {
     if (!IsSame(written[i], found.digests[i], found.date_ms)) {
       context_.tally.AddFailure(keys[i], "it does not read back as it was written");
-    } else if (found.digests[i].type == KeyType::kNone) {
-      changes.emplace_back(keys[i], std::nullopt);
-    } else {
+    } else if (written[i].type != KeyType::kNone) {
       changes.emplace_back(keys[i], Note{pass, pass, {}, written[i]});
     }
   }

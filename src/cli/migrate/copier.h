@@ -3,6 +3,7 @@
 #include <stop_token>
 #include <unordered_map>
 
+#include "cli/migrate/evictions.h"
 #include "cli/migrate/key_decision.h"
 #include "cli/migrate/key_pager.h"
 #include "cli/migrate/tally.h"
@@ -21,6 +22,7 @@ struct CopyContext {
   Source& source;
   Target& target;
   Notes& notes;
+  Evictions& evictions;
   Tally& tally;
   bool may_replace = false;
 };
@@ -44,7 +46,7 @@ class Copier {
   // These yield nothing if they have added a failure.
   std::optional<KeyPart> ReadNextPart(KeyPager& pager);
   std::optional<KeyDigest> ReadDigest(const Bytes& key, KeyPager::Wanted wanted);
-  std::vector<load::Reply> Ask(std::span<const Question> questions);
+  std::vector<load::Reply> Ask(std::span<const Question> questions, size_t bytes);
 
   // All but the source's side.
   std::vector<KeyFacts> FactsOf(const std::vector<Bytes>& keys);
@@ -52,6 +54,10 @@ class Copier {
   // stored.
   bool Settle(const Bytes& key, const KeyFacts& facts, Occasion occasion,
               std::vector<Notes::Change>& changes);
+  // Call it after these keys were found missing, and before their copies are deleted.
+  void RequireNotEvicted(const std::vector<Bytes>& keys);
+  // Adds a failure if not.
+  bool MayDelete(const Bytes& key);
   void Count(const Bytes& key, const KeyFacts& facts);
   void CopySmall(std::vector<KeyPart> parts, Occasion occasion);
   void CopyLarge(const Bytes& key, Occasion occasion);

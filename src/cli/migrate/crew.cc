@@ -8,7 +8,7 @@
 namespace harbor::migrate {
 namespace {
 
-constexpr size_t kWorkers = 8;
+constexpr size_t kWorkers = Room::kReaders;
 constexpr size_t kBatchKeys = 2048;
 
 }  // namespace

@@ -4,20 +4,19 @@
 //
 // Invariant: an import succeeds only if each of the source's keys, and each that the import ever
 // wrote, was read on both sides and found the same. If it follows, that was after the key's last
-// reported change, and no report was lost. A cutover ends with such a round on a source that
-// refuses writes, so it is exact however long the pause really lasted.
+// reported change, and no report was lost. Neither side has failed over since the key was read.
+// cutover.h has what a cutover adds to that.
 
-#include "cli/migrate/notes.h"
-#include "cli/migrate/source.h"
+#include "cli/migrate/notes_folder.h"
 #include "cli/migrate/tally.h"
-#include "cli/migrate/target.h"
 
 namespace harbor::migrate {
 
 struct ImportOptions {
   SourceOptions source;
   std::vector<std::string> own_addresses;  // Where the target serves clients.
-  bool follows = false;
+  NotesPlace notes;
+  bool allows_evictions = false;
   bool may_replace = false;
   Duration pause{};  // The longest for which a cutover may hold the source's writes.
 };
@@ -31,7 +30,6 @@ struct ImportConsole {
 };
 
 // Blocks, and throws unless it succeeds. `tally` then has any keys that could not be carried.
-void Import(ImportOptions options, Target& target, Notes& notes, Tally& tally,
-            const ImportConsole& console);
+void Import(ImportOptions options, Target& target, Tally& tally, const ImportConsole& console);
 
 }  // namespace harbor::migrate

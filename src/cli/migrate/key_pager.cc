@@ -37,10 +37,15 @@ Bytes ScoreOf(const Reply& reply) {
 }
 
 // In an array of names and values.
-const Reply& Named(const Reply& pairs, BytesView name) {
+const Reply* Find(const Reply& pairs, BytesView name) {
   for (size_t i = 0; i < pairs.items.size(); i += 2) {
-    if (pairs.items[i].text == name) return pairs.At(i + 1);
+    if (pairs.items[i].text == name) return &pairs.At(i + 1);
   }
+  return nullptr;
+}
+
+const Reply& Named(const Reply& pairs, BytesView name) {
+  if (const Reply* value = Find(pairs, name)) return *value;
   Fail(Fault::kCorrupt, "the source sent no {} in {}", name, pairs.Describe());
 }
 
@@ -68,9 +73,25 @@ KeyPart KeyPager::TakePart() {
   return part;
 }
 
+size_t KeyPager::ExpectedBytes() const {
+  constexpr size_t kFramingBytes = 128;
+  const size_t least = 2 * key().size() + kFramingBytes;
+  switch (step_) {
+    case Step::kType:
+    case Step::kLength:
+    case Step::kSize:
+    case Step::kDeadline:
+      return least;
+    case Step::kShortString:
+      return least + (source_->room().is_limited() ? kShortStringBytes : next_bytes_);
+    default:
+      return least + std::max(next_bytes_, paging_ ? paging_->unread_bytes : 0);
+  }
+}
+
 bool KeyPager::AsksDeadlineToo() const {
-  return step_ == Step::kShortString || step_ == Step::kFieldDeadlines ||
-         (step_ == Step::kElements && part_.type != KeyType::kStream && !ChecksFields());
+  return step_ == Step::kShortString || step_ == Step::kElementDeadlines ||
+         (step_ == Step::kElements && part_.type != KeyType::kStream && !ChecksElements());
 }
 
 void KeyPager::Ask(std::vector<Question>& questions) const {
@@ -85,6 +106,8 @@ void KeyPager::Hear(std::span<Reply>& replies) {
   replies = replies.subspan(1 + has_deadline);
 }
 
+size_t KeyPager::PageBytes() const { return std::min(kPageBytes, source_->room().round_bytes()); }
+
 Question KeyPager::Next() const {
   switch (step_) {
     case Step::kType:
@@ -93,14 +116,21 @@ Question KeyPager::Next() const {
       return {slot_, {"GETRANGE", key(), "0", std::to_string(kShortStringBytes)}};
     case Step::kLength:
       return {slot_, {"STRLEN", key()}};
-    case Step::kLongString:
-      return {slot_, {"GET", key()}};
+    case Step::kLongString: {
+      if (next_bytes_ == string_bytes_) return {slot_, {"GET", key()}};
+      const size_t from = part_.value.size();
+      return {slot_,
+              {"GETRANGE", key(), std::to_string(from), std::to_string(from + next_bytes_ - 1)}};
+    }
+    case Step::kSize:
+      return {slot_, {"MEMORY", "USAGE", key(), "SAMPLES", "512"}};
     case Step::kElements:
       return NextElements();
-    case Step::kFieldDeadlines: {
-      load::Command words = {"HPEXPIRETIME", key(), "FIELDS",
-                             std::to_string(paging_->fields.size())};
-      words.insert(words.end(), paging_->fields.begin(), paging_->fields.end());
+    case Step::kElementDeadlines: {
+      const bool is_set = part_.type == KeyType::kSet;
+      load::Command words = {is_set ? "SPEXPIRETIME" : "HPEXPIRETIME", key(),
+                             is_set ? "MEMBERS" : "FIELDS", std::to_string(paging_->names.size())};
+      words.insert(words.end(), paging_->names.begin(), paging_->names.end());
       Bytes command;
       load::AppendCommand(command, words);
       return {slot_, std::move(command)};
@@ -134,15 +164,18 @@ Question KeyPager::NextElements() const {
 }
 
 void KeyPager::HearNext(Reply reply) {
+  if (step_ == Step::kSize) return HearSize(reply);
   if (reply.IsError()) return HearError(reply);
   if (step_ == Step::kType) return HearType(reply.text);
   if (step_ == Step::kDeadline) return HearDeadline(reply.AsInteger());
   if (step_ == Step::kStreamState) return HearStreamState(reply);
   if (part_.type == KeyType::kString) return HearString(std::move(reply));
-  if (step_ == Step::kFieldDeadlines) {
+  if (step_ == Step::kElementDeadlines) {
     const auto expires = [](const Reply& date) { return date.AsInteger() >= 0; };
-    if (std::ranges::any_of(reply.items, expires))
-      failure_ = "a field has a deadline of its own, which Harbor cannot keep";
+    if (std::ranges::any_of(reply.items, expires)) {
+      FailToKeep(part_.type == KeyType::kSet ? "a member has a deadline of its own"
+                                             : "a field has a deadline of its own");
+    }
     step_ = paging_->cursor == "0" ? Step::kDeadline : Step::kElements;
     return;
   }
@@ -156,8 +189,10 @@ void KeyPager::HearNext(Reply reply) {
     HearScan(reply);
   }
   // Nothing tells the size of elements beforehand, so pages start small.
-  const size_t bytes_each = (held_bytes_ - held_before) / paging_->count + 1;
-  paging_->count = std::min({8 * paging_->count, kPageBytes / bytes_each + 1, kMostPageElements});
+  const size_t bytes = held_bytes_ - held_before;
+  const size_t bytes_each = bytes / paging_->count + 1;
+  paging_->unread_bytes -= std::min(paging_->unread_bytes, bytes);
+  paging_->count = std::min({8 * paging_->count, PageBytes() / bytes_each + 1, kMostPageElements});
   next_bytes_ = bytes_each * paging_->count;
 }
 
@@ -177,23 +212,40 @@ void KeyPager::HearType(BytesView name) {
   constexpr std::array kTypes = {kNone, kString, kHash, kList, kSet, kSortedSet, kStream};
   const auto* const type = std::ranges::find(kTypes, name, TypeName);
   if (type == kTypes.end()) {
-    failure_ = fmt::format("its type {:?} is a module's", name);
+    failure_ = fmt::format("its type {:?} is a module's, or another that Harbor lacks", name);
     return;
   }
   part_.type = *type;
-  step_ = *type == kNone ? Step::kEnd : *type == kString ? Step::kShortString : Step::kElements;
-  if (*type == kStream && wanted_ == Wanted::kNoMessages) step_ = Step::kStreamState;
-  if (IsCollection(*type)) paging_ = std::make_unique<Paging>();
+  if (IsCollection(*type)) {
+    paging_ = std::make_unique<Paging>();
+    step_ = source_->room().is_limited() ? Step::kSize : FirstStepOfCollection();
+  } else {
+    step_ = *type == kNone ? Step::kEnd : Step::kShortString;
+  }
+}
+
+KeyPager::Step KeyPager::FirstStepOfCollection() const {
+  const bool skips = part_.type == KeyType::kStream && wanted_ == Wanted::kNoMessages;
+  return skips ? Step::kStreamState : Step::kElements;
+}
+
+// A key whose size the source will not tell is taken to fill a page.
+void KeyPager::HearSize(const Reply& reply) {
+  const size_t page_bytes = PageBytes();
+  paging_->unread_bytes = reply.IsError() ? page_bytes : std::max<int64_t>(reply.integer, 0);
+  if (paging_->unread_bytes >= page_bytes) paging_->count = 1;
+  step_ = FirstStepOfCollection();
 }
 
 void KeyPager::HearString(Reply reply) {
   if (reply.Is(Reply::Kind::kNil)) return BeginAgain();
+  if (step_ == Step::kLongString) return HearLongString(std::move(reply));
   if (step_ == Step::kLength) {
-    next_bytes_ = reply.AsInteger();
-    FailIfOversized(next_bytes_);
+    string_bytes_ = reply.AsInteger();
+    FailIfOversized(string_bytes_);
+    ChooseNextPiece();
     step_ = Step::kLongString;
-  } else if (step_ == Step::kShortString &&
-             (reply.text.empty() || reply.text.size() > kShortStringBytes)) {
+  } else if (reply.text.empty() || reply.text.size() > kShortStringBytes) {
     step_ = Step::kLength;  // The range of a missing key is empty too.
   } else {
     part_.value = std::move(reply.text);
@@ -201,10 +253,24 @@ void KeyPager::HearString(Reply reply) {
   }
 }
 
+void KeyPager::HearLongString(Reply reply) {
+  const bool is_whole = next_bytes_ == string_bytes_;
+  if (!is_whole && reply.text.size() != next_bytes_) return BeginAgain();
+  part_.value = std::move(part_.value) + std::move(reply.text);
+  if (!is_whole && part_.value.size() < string_bytes_) return ChooseNextPiece();
+  step_ = Step::kDeadline;
+}
+
+void KeyPager::ChooseNextPiece() {
+  const Room& room = source_->room();
+  next_bytes_ = string_bytes_ - part_.value.size();
+  if (room.is_limited()) next_bytes_ = std::min(next_bytes_, room.round_bytes());
+}
+
 void KeyPager::HearScan(const Reply& reply) {
   const Reply& page = reply.At(1);
   paging_->cursor = reply.At(0).text;
-  paging_->fields.clear();
+  paging_->names.clear();
   for (size_t i = 0; i < page.items.size(); ++i) {
     const Bytes& name = page.items[i].text;
     if (part_.type == KeyType::kSet) {
@@ -213,11 +279,11 @@ void KeyPager::HearScan(const Reply& reply) {
       AddOnce(MemberKind::kScore, name, ScoreOf(page.At(++i)));
     } else {
       AddOnce(MemberKind::kField, name, page.At(++i).text);
-      if (ChecksFields()) paging_->fields.push_back(name);
     }
+    if (ChecksElements()) paging_->names.push_back(name);
   }
   if (paging_->cursor == "0") step_ = Step::kDeadline;
-  if (!paging_->fields.empty()) step_ = Step::kFieldDeadlines;
+  if (!paging_->names.empty()) step_ = Step::kElementDeadlines;
 }
 
 void KeyPager::HearRange(const Reply& reply) {
@@ -240,13 +306,17 @@ void KeyPager::HearRange(const Reply& reply) {
 }
 
 void KeyPager::HearStreamState(const Reply& reply) {
+  const MessageId last = IdOf(Named(reply, "last-generated-id"));
+  // Redis 7.0 lets XSETID go below the id of a deleted message.
   const StreamSummary summary{
-      .last = IdOf(Named(reply, "last-generated-id")),
-      .last_deleted = IdOf(Named(reply, "max-deleted-entry-id")),
+      .last = last,
+      .last_deleted = std::min(IdOf(Named(reply, "max-deleted-entry-id")), last),
       .added = static_cast<uint64_t>(Named(reply, "entries-added").AsInteger())};
   const bool was_made_again =
       summary.last < paging_->from.Previous() || summary.added < paging_->elements;
   if (was_made_again) return BeginAgain();
+  if (const Reply* ids = Find(reply, "iids-tracked"); ids != nullptr && ids->AsInteger() > 0)
+    return FailToKeep("it remembers the ids of idempotent producers");
   part_.value = summary.Encode();
   for (const Reply& group : Named(reply, "groups").items) {
     const Bytes& name = Named(group, "name").text;
@@ -270,6 +340,8 @@ void KeyPager::HearPending(const Reply& reply) {
   const Bytes prefix = GroupPrefix(paging_->groups.back());
   std::optional<MessageId> next;
   for (const Reply& pending : reply.items) {
+    if (pending.At(1).text.empty() && pending.At(2).AsInteger() < 0)
+      return FailToKeep("a pending message has no owner after XNACK");
     const MessageId id = IdOf(pending.At(0));
     const Delivery delivery{pending.At(1).text, source_->TargetDate() - pending.At(2).AsInteger(),
                             static_cast<uint64_t>(pending.At(3).AsInteger())};
@@ -293,6 +365,10 @@ void KeyPager::HearDeadline(int64_t date_ms) {
   WallMs ours_ms = 0;
   if (__builtin_sub_overflow(date_ms, source_->SkewOf(key()), &ours_ms)) ours_ms = date_ms;
   part_.expires_ms = std::max<WallMs>(ours_ms, 1);
+}
+
+void KeyPager::FailToKeep(std::string_view state) {
+  failure_ = fmt::format("{}, which Harbor cannot keep", state);
 }
 
 // The target knows the finer limits, but could not even be sent such a value.

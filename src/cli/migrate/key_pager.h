@@ -33,8 +33,9 @@ class KeyPager {
   void Ask(std::vector<Question>& questions) const;
   // Takes the replies to its questions off the front.
   void Hear(std::span<load::Reply>& replies);
-  // About how many bytes it will hold after the next reply.
-  size_t expected_bytes() const { return held_bytes_ + next_bytes_; }
+  // About the most that those questions and their replies take in the source's memory.
+  size_t ExpectedBytes() const;
+  size_t held_bytes() const { return held_bytes_ + part_.value.size(); }
 
  private:
   enum class Step : uint8_t {
@@ -42,8 +43,9 @@ class KeyPager {
     kShortString,
     kLength,
     kLongString,
+    kSize,
     kElements,
-    kFieldDeadlines,
+    kElementDeadlines,
     kStreamState,
     kPending,
     kDeadline,
@@ -56,29 +58,34 @@ class KeyPager {
     Bytes cursor = "0";
     size_t count = 16;  // To ask for.
     uint64_t elements = 0;
+    size_t unread_bytes = 0;  // If the source was asked. They may all be in the next element.
     std::unordered_set<NameHash> seen;  // A scan may repeat names.
-    load::Command fields;               // Of a hash's last page.
+    load::Command names;                // Of the last page, if they can have deadlines.
     MessageId from;
     std::vector<Bytes> groups;  // Whose pending messages are yet to be read.
   };
 
-  bool ChecksFields() const {
-    return part_.type == KeyType::kHash && source_->has_field_deadlines();
-  }
+  bool ChecksElements() const { return source_->HasDeadlinesIn(part_.type); }
+  Step FirstStepOfCollection() const;
   // A lookup costs the source far less right after another of the same key. So a question that is
   // likely to be the last but one takes the last along.
   bool AsksDeadlineToo() const;
+  size_t PageBytes() const;
   Question Next() const;
   Question NextElements() const;
   void HearNext(load::Reply reply);
   void HearError(const load::Reply& reply);
   void HearType(BytesView name);
+  void HearSize(const load::Reply& reply);
   void HearString(load::Reply reply);
+  void HearLongString(load::Reply reply);
+  void ChooseNextPiece();
   void HearScan(const load::Reply& reply);
   void HearRange(const load::Reply& reply);
   void HearStreamState(const load::Reply& reply);
   void HearPending(const load::Reply& reply);
   void HearDeadline(int64_t date_ms);
+  void FailToKeep(std::string_view state);
   void FailIfOversized(size_t bytes);
   void Add(MemberKind kind, Bytes name, Bytes value);
   void AddOnce(MemberKind kind, const Bytes& name, Bytes value);
@@ -91,7 +98,8 @@ class KeyPager {
   int beginnings_ = 1;
   KeyPart part_;  // It may hold more than one part takes.
   size_t held_bytes_ = 0;
-  size_t next_bytes_ = 4 * kKiB;
+  size_t next_bytes_ = 4 * kKiB;  // Of a page of elements, or a piece of a long string.
+  size_t string_bytes_ = 0;
   std::unique_ptr<Paging> paging_;
   std::string failure_;
 };

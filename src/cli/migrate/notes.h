@@ -2,7 +2,10 @@
 
 #include <filesystem>
 #include <functional>
+#include <mutex>
 
+#include "cli/migrate/key_count.h"
+#include "cli/migrate/lineage.h"
 #include "log/collections/whole_key.h"
 
 namespace rocksdb {
@@ -12,25 +15,37 @@ class DB;
 namespace harbor::migrate {
 
 // What an import knows of one key. It is stored before each write, which may then happen or not.
+// It stays when the key is deleted, since a promotion can bring the key back.
 struct Note {
   uint64_t seen_in = 0;     // The last pass that met the key.
   uint64_t written_in = 0;  // The last pass that wrote it, or 0 if the target had it already.
   KeyDigest before;
-  KeyDigest after;
+  KeyDigest after;        // What the source had when it was last read.
   bool in_parts = false;  // The state of a partly written stream is not known.
   HARBOR_FIELDS(seen_in, written_in, before, after, in_parts);
 };
 
 // The notes of the imports from one source into one cluster, in a folder. They tell an import's
-// keys from all others. If any are lost, their keys count as others', so nothing is destroyed. Get
-// and Put may be called from any thread.
+// keys from all others. If any are lost, their keys count as others', so nothing is destroyed.
+// Within a pass, any thread may call it.
 class Notes {
  public:
-  using Change = std::pair<Bytes, std::optional<Note>>;
+  using Change = std::pair<Bytes, Note>;
+  enum class Sync : uint8_t { kLater, kNow };
+
+  struct Summary {
+    Lineage lineage;
+    bool has_finished = false;
+  };
+  // Works while another import has them open. It is empty if they cannot be read.
+  static Summary Peek(const std::filesystem::path& folder);
 
   // Throws kIo, also if another import has the folder open.
   explicit Notes(const std::filesystem::path& folder);
   ~Notes();
+  // Takes over an older folder of the same source, and deletes it. Its keys count as met, and not
+  // as written by this import.
+  void Absorb(const std::filesystem::path& folder);
 
   // A pass is one scan of the source. They are numbered from 1, across runs.
   uint64_t pass() const { return passes_.last; }
@@ -41,9 +56,20 @@ class Notes {
   bool IsOfThisImport(const Note& note) const { return note.written_in > passes_.finished; }
 
   std::vector<std::optional<Note>> Get(std::span<const Bytes> keys);
-  void Put(std::span<const Change> changes);
+  void Put(std::span<const Change> changes, Sync sync = Sync::kLater);
   // Shows the keys that this pass has not met.
   void VisitUnseen(const std::function<void(Bytes)>& visit);
+  // The keys that this pass has met, and that the source had when they were last read.
+  KeyCount count() const;
+  std::vector<Bytes> SomeKeysOfSource(size_t most);
+
+  void AddLineage(const Lineage& lineage);
+  // Sets where each server's count of evicted keys begins, unless this import has done so before.
+  // That of a server that joins later begins at 0, since it may have led unseen.
+  void BeginToCountEvictions(std::map<std::string, uint64_t> evicted_by_run_id);
+  // Takes a server's count, and yields by how many it has risen in this import.
+  uint64_t CountEvictions(const std::string& run_id, uint64_t evicted);
+  bool has_met_evictions() const;
 
  private:
   struct Passes {
@@ -52,10 +78,22 @@ class Notes {
     HARBOR_FIELDS(last, finished);
   };
 
-  void StorePasses();
+  struct SourceRecord {
+    Lineage lineage;
+    // These two are of the import that has not succeeded yet. See evictions.h.
+    std::map<std::string, uint64_t> evicted_by_run_id;
+    bool has_met_evictions = false;
+    HARBOR_FIELDS(lineage, evicted_by_run_id, has_met_evictions);
+  };
+
+  // Shows the notes in order, while `visit` yields true.
+  void Visit(const std::function<bool(BytesView, const Note&)>& visit);
 
   std::unique_ptr<rocksdb::DB> db_;
   Passes passes_;
+  mutable std::mutex mutex_;  // For the rest.
+  SourceRecord source_;
+  KeyCount count_;
 };
 
 }  // namespace harbor::migrate

@@ -23,12 +23,14 @@ class SourceClient {
   explicit SourceClient(Source& source) : source_(source), client_(source.router().credentials()) {}
 
   // Pipelines each question to the server of its slot, and yields the replies in order. It waits
-  // for a log of Harbor's to move. Any other redirection or outage is thrown.
-  std::vector<load::Reply> Ask(std::span<const Question> questions);
+  // for a log of Harbor's to move. Any other redirection or outage is thrown. `bytes` is about the
+  // most that the replies take.
+  std::vector<load::Reply> Ask(std::span<const Question> questions, size_t bytes = 0);
   load::Reply Ask(const Question& question) { return std::move(Ask({&question, 1})[0]); }
 
-  // Shows every key that exists throughout at least once, a page at a time.
-  void Scan(const std::function<void(std::vector<Bytes>)>& take);
+  // Shows every key that exists throughout at least once, a page at a time, while `take` yields
+  // true.
+  void Scan(const std::function<bool(std::vector<Bytes>)>& take);
 
  private:
   Source& source_;

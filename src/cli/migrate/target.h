@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "cli/operate/key_writer.h"
 #include "node/key_reads.h"
 
@@ -9,12 +11,22 @@ namespace harbor::migrate {
 // threads while that loop runs.
 class Target {
  public:
-  explicit Target(Site& site) : site_(site), logs_(site.settings().logs) {}
+  explicit Target(Site& site) : site_(site), at_start_(site.settings()) {}
 
-  uint32_t logs() const { return logs_; }
+  // Of its history, so the same in every cluster that mirrors it.
+  ClusterId founder() const { return at_start_.founder(); }
+  // That one, itself and its peers.
+  std::set<ClusterId> kin() const;
+  bool was_promoted() const { return at_start_.era > 1; }
+
+  // Throws kRefused unless every log is of the same cluster as at first, and of a primary. Throws
+  // kUnavailable if one may have lost writes since the last call. For one thread.
+  void RequireUnchanged();
+
   std::vector<KeyOutcome> Write(std::vector<KeyWrite> writes);
   KeyDigests Digest(std::vector<Bytes> keys);
-  KeyNames List(const ListKeyNames& request);
+  // Shows all keys, a page at a time, while `take` yields true.
+  void ListKeys(const std::function<bool(const std::vector<Bytes>&)>& take);
   WallMs Date();
 
  private:
@@ -22,7 +34,8 @@ class Target {
   T Await(const std::function<Task<T>()>& start);
 
   Site& site_;
-  const uint32_t logs_;
+  const Settings at_start_;
+  std::vector<LogDescription> logs_;  // At the last check.
   Loop& loop_ = *Loop::current;
   Scope scope_;
 };

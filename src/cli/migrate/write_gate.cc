@@ -3,6 +3,10 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+
+#include "cli/load/clock.h"
 
 namespace harbor::migrate {
 namespace {
@@ -15,8 +19,8 @@ constexpr const char* kLag = "min-replicas-max-lag";
 constexpr const char* kRemedy =
     "use --follow alone, stop the source's writers yourself, and then press Ctrl-C";
 
-bool Succeeds(load::Client& client, const std::string& shard, const load::Command& command) try {
-  Demand(client, shard, command);
+bool Succeeds(std::future<void>& call) try {
+  call.get();
   return true;
 } catch (const Error&) {
   return false;
@@ -24,51 +28,177 @@ bool Succeeds(load::Client& client, const std::string& shard, const load::Comman
 
 }  // namespace
 
-WriteGate::WriteGate(Source& source) try : client_(source.router().credentials()) {
+// Each has its own thread and connection. So its commands keep their order, and one that is stalled
+// keeps no other closed.
+struct WriteGate::Server {
+  Server(const load::Credentials& credentials, std::string at, bool leads)
+      : address(std::move(at)), is_primary(leads), client(credentials) {}
+
+  load::Reply Send(const load::Command& command) { return Demand(client, address, command); }
+
+  void PauseUntil(Instant end) {
+    const auto left = std::chrono::ceil<std::chrono::milliseconds>(end - load::Now());
+    if (is_primary) Send({"CLIENT", "PAUSE", std::to_string(std::max(left, 0ms).count()), "WRITE"});
+  }
+
+  void Unpause() {
+    if (is_primary) client.Call(address, {"CLIENT", "UNPAUSE"}, kSourcePatience);
+  }
+
+  void Reopen() {
+    for (const Instant give_up = load::Now() + 5s;; std::this_thread::sleep_for(50ms)) {
+      try {
+        Send(reopening);
+        return;
+      } catch (const Error&) {
+        if (load::Now() > give_up) throw;
+      }
+    }
+  }
+
+  const std::string address;
+  const bool is_primary;
+  load::Client client;
+  load::Command reopening;
+  boost::asio::thread_pool thread{1};
+};
+
+WriteGate::WriteGate(Source& source, const std::vector<std::string>& replicas) try {
   if (source.is_harbor()) Fail(Fault::kRefused, "no client can stop a Harbor cluster's writes");
   for (const std::string& shard : source.shards()) {
-    const Bytes replicas = Demand(client_, shard, {"CONFIG", "GET", kReplicas}).At(1).text;
-    const Bytes lag = Demand(client_, shard, {"CONFIG", "GET", kLag}).At(1).text;
-    Demand(client_, shard, {"CONFIG", "SET", kReplicas, replicas});
-    Demand(client_, shard, {"CLIENT", "PAUSE", "0", "WRITE"});
-    reopening_[shard] = {"CONFIG", "SET", kReplicas, replicas, kLag, lag};
+    Add(source.router().credentials(), shard, /*is_primary=*/true);
+  }
+  for (const std::string& replica : replicas) {
+    try {
+      Add(source.router().credentials(), replica, /*is_primary=*/false);
+    } catch (const Error&) {
+      // It takes no writes now. The caller can tell from `addresses` that it stays open.
+    }
   }
 } catch (const Error& error) {
   if (error.fault() == Fault::kRefused)
     Fail(Fault::kRefused, "cannot cut over, since {}; {}", error.what(), kRemedy);
 }
 
+WriteGate::~WriteGate() = default;
+
+void WriteGate::Add(const load::Credentials& credentials, const std::string& address,
+                    bool is_primary) {
+  auto server = std::make_unique<Server>(credentials, address, is_primary);
+  const Bytes replicas = server->Send({"CONFIG", "GET", kReplicas}).At(1).text;
+  const Bytes lag = server->Send({"CONFIG", "GET", kLag}).At(1).text;
+  server->Send({"CONFIG", "SET", kReplicas, replicas});
+  server->PauseUntil(load::Now());
+  server->reopening = {"CONFIG", "SET", kReplicas, replicas, kLag, lag};
+  servers_.push_back(std::move(server));
+}
+
 void WriteGate::Pause(Duration length) {
-  for (const auto& [shard, command] : reopening_) {
-    Demand(client_, shard, {"CLIENT", "PAUSE", std::to_string(length / 1ms), "WRITE"});
-  }
+  timer_ = {};
+  HARBOR_CHECK(state_ == State::kOpen);
+  state_ = State::kPaused;
+  pause_ends_at_ = load::Now() + length;
+  // A little early, so that the writes that were held are then taken, and not refused.
+  timer_ = std::jthread(std::bind_front(&WriteGate::ReopenWhenTimeIsUp, this),
+                        pause_ends_at_ - length / 20);
+  Advance(State::kPaused, State::kPaused,
+          [end = pause_ends_at_](Server& one) { one.PauseUntil(end); });
 }
 
-void WriteGate::Close() {
-  for (const auto& [shard, command] : reopening_) {
-    Demand(client_, shard, {"CONFIG", "SET", kReplicas, kTooMany, kLag, "10"});
-  }
+bool WriteGate::Close() {
+  return Advance(State::kPaused, State::kClosed,
+                 [](Server& one) { one.Send({"CONFIG", "SET", kReplicas, kTooMany, kLag, "10"}); });
 }
 
-void WriteGate::EndPause() {
-  for (const auto& [shard, command] : reopening_) {
-    Succeeds(client_, shard, {"CLIENT", "UNPAUSE"});
-  }
+bool WriteGate::KeepClosed() {
+  const auto require_closed = [](Server& one) {
+    if (one.Send({"CONFIG", "GET", kReplicas}).At(1).text != kTooMany)
+      Fail(Fault::kUnavailable, "{} was reopened during the cutover", one.address);
+  };
+  Advance(State::kClosed, State::kClosed, require_closed);
+  const std::lock_guard lock(mutex_);
+  if (state_ != State::kClosed) return false;
+  state_ = State::kKeptClosed;
+  unpausing_ = StartOnEach(&Server::Unpause);
+  return true;
+}
+
+void WriteGate::Unpaused(const std::function<void()>& work) {
+  Advance(State::kClosed, State::kClosed, &Server::Unpause);
+  work();
+  Advance(State::kClosed, State::kClosed,
+          [end = pause_ends_at_](Server& one) { one.PauseUntil(end); });
+}
+
+bool WriteGate::is_closed() {
+  const std::lock_guard lock(mutex_);
+  return state_ == State::kClosed;
 }
 
 bool WriteGate::Reopen() {
-  bool all_did = true;
-  for (const auto& [shard, command] : reopening_) {
-    all_did = Succeeds(client_, shard, command) && all_did;
+  timer_ = {};
+  const std::lock_guard lock(mutex_);
+  if (state_ != State::kOpen) StartToReopen();
+  for (const std::future<void>& call : unpausing_) {
+    call.wait();
   }
-  return all_did;
+  Calls calls = std::exchange(reopening_, {});
+  return std::ranges::count_if(calls, Succeeds) == std::ssize(calls);
+}
+
+std::vector<std::string> WriteGate::Save() {
+  Calls calls = StartOnEach([](Server& one) { one.Send({"CONFIG", "REWRITE"}); });
+  std::vector<std::string> unsaved;
+  for (size_t i = 0; i < calls.size(); ++i) {
+    if (!Succeeds(calls[i])) unsaved.push_back(servers_[i]->address);
+  }
+  return unsaved;
+}
+
+std::vector<std::string> WriteGate::addresses() const {
+  std::vector<std::string> all(servers_.size());
+  std::ranges::transform(servers_, all.begin(), &Server::address);
+  return all;
 }
 
 // If an earlier cutover closed the source, Reopen leaves it so.
 std::string WriteGate::ReopeningCommand() const {
-  load::Command command = reopening_.begin()->second;
+  load::Command command = servers_[0]->reopening;
   std::ranges::replace(command, Bytes(kTooMany), "0");
   return fmt::to_string(fmt::join(command, " "));
+}
+
+WriteGate::Calls WriteGate::StartOnEach(const std::function<void(Server&)>& call) {
+  Calls calls;
+  for (const auto& server : servers_) {
+    std::packaged_task<void()> task([call, &one = *server] { call(one); });
+    calls.push_back(task.get_future());
+    boost::asio::post(server->thread, [task = std::move(task)]() mutable { task(); });
+  }
+  return calls;
+}
+
+bool WriteGate::Advance(State from, State to, const std::function<void(Server&)>& call) {
+  std::unique_lock lock(mutex_);
+  if (state_ != from) return false;
+  state_ = to;
+  Calls calls = StartOnEach(call);
+  lock.unlock();
+  std::ranges::for_each(calls, &std::future<void>::get);
+  return true;
+}
+
+void WriteGate::ReopenWhenTimeIsUp(const std::stop_token& stop, Instant at) {
+  std::unique_lock lock(mutex_);
+  std::condition_variable_any().wait_for(lock, stop, at - load::Now(), [] { return false; });
+  if (state_ == State::kPaused || state_ == State::kClosed) StartToReopen();
+}
+
+void WriteGate::StartToReopen() {
+  const bool was_closed = std::exchange(state_, State::kOpen) != State::kPaused;
+  if (was_closed) reopening_ = StartOnEach(&Server::Reopen);
+  // A pause ends by itself, so it is no matter if this fails.
+  unpausing_ = StartOnEach(&Server::Unpause);
 }
 
 }  // namespace harbor::migrate

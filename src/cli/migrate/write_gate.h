@@ -1,27 +1,61 @@
 #pragma once
 
+#include <future>
+
 #include "cli/migrate/source.h"
 
 namespace harbor::migrate {
 
 // Stops the writes of a Redis or Valkey. A pause holds them, and ends by itself. Closing refuses
-// them for good, by demanding more replicas than any server has.
+// them for good, by demanding more replicas than any server has. Replicas are closed too, since a
+// failover would otherwise undo that.
+//
+// Invariant: when a pause's time is up, the gate has been kept closed or is being reopened,
+// whatever the calling thread is waiting for.
 class WriteGate {
  public:
-  // Throws kRefused, having changed nothing, if the source would not allow these calls.
-  explicit WriteGate(Source& source);
+  // Throws kRefused, having changed nothing, if the source's primaries would not allow these calls.
+  WriteGate(Source& source, const std::vector<std::string>& replicas);
+  ~WriteGate();
 
   void Pause(Duration length);
-  void Close();
-  // These two go on past a server that fails. The latter yields whether none did.
-  void EndPause();
+  // These two yield false, and do nothing, if the time is up.
+  bool Close();
+  bool KeepClosed();
+  // Whether Close has succeeded, and there is still time.
+  bool is_closed();
+  // Lifts a closed gate's pause for the time of `work`. A paused server removes no expired key.
+  void Unpaused(const std::function<void()>& work);
+  // Undoes all of those, and yields whether every server obeyed.
   bool Reopen();
-  // What an operator would send to each shard in place of Reopen.
+  // For a gate that is kept closed. Has the servers save the setting, and yields those that do not.
+  std::vector<std::string> Save();
+
+  // All that it closes.
+  std::vector<std::string> addresses() const;
+  // What an operator would send to each in place of Reopen.
   std::string ReopeningCommand() const;
 
  private:
-  load::Client client_;
-  std::map<std::string, load::Command> reopening_;  // By shard.
+  enum class State : uint8_t { kOpen, kPaused, kClosed, kKeptClosed };
+  struct Server;
+  using Calls = std::vector<std::future<void>>;
+
+  void Add(const load::Credentials& credentials, const std::string& address, bool is_primary);
+  Calls StartOnEach(const std::function<void(Server&)>& call);
+  // If the state is still `from`, makes it `to` and waits for the calls.
+  bool Advance(State from, State to, const std::function<void(Server&)>& call);
+  void ReopenWhenTimeIsUp(const std::stop_token& stop, Instant at);
+  // Needs the mutex.
+  void StartToReopen();
+
+  std::vector<std::unique_ptr<Server>> servers_;
+  std::mutex mutex_;
+  State state_ = State::kOpen;
+  Instant pause_ends_at_;
+  Calls reopening_;
+  Calls unpausing_;
+  std::jthread timer_;
 };
 
 }  // namespace harbor::migrate

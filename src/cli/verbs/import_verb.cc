@@ -53,6 +53,8 @@ class ImportVerb : public Verb {
     app.add_flag("--replace", replace_,
                  "Overwrite this cluster's keys of the same names, and delete those of an earlier "
                  "import that the source no longer has");
+    app.add_flag("--allow-evictions", allow_evictions_,
+                 "The source is a cache: go on if it evicts keys, and delete their copies");
     app.add_option("--password-file", password_file_,
                    "Its first line is the source's password; else $HARBOR_PASSWORD");
     app.add_option("--tls-ca", authority_,
@@ -68,11 +70,13 @@ class ImportVerb : public Verb {
 
   int Run() override {
     const migrate::SourceUrl url = migrate::ParseSourceUrl(from_);
-    migrate::ImportOptions options{
-        .source = {{url.address}, CredentialsFor(url), url.database.has_value()},
-        .follows = follow_ || cutover_,
-        .may_replace = replace_,
-        .pause = ParseDuration(pause_)};
+    migrate::ImportOptions options{.source = {.servers = {url.address},
+                                              .credentials = CredentialsFor(url),
+                                              .only_this_database = url.database.has_value(),
+                                              .is_followed = follow_ || cutover_},
+                                   .allows_evictions = allow_evictions_,
+                                   .may_replace = replace_,
+                                   .pause = ParseDuration(pause_)};
     if (options.pause < 1ms || options.pause > 1h)
       Fail(Fault::kInvalid, "--pause must be from 1ms to 1h");
     Admin admin(path_);
@@ -81,8 +85,7 @@ class ImportVerb : public Verb {
     if (admin.view().settings.role.shown() != Role::kPrimary) {
       Fail(Fault::kRefused, "{} is not the primary, so it takes no writes", admin.config().name());
     }
-    const fs::path folder = MakeNotesFolder(admin, url);
-    migrate::Notes notes(folder);
+    options.notes = PlaceOfNotes(admin.config(), url);
     migrate::Target target(admin.site());
     migrate::Tally tally;
 
@@ -91,8 +94,8 @@ class ImportVerb : public Verb {
     std::signal(SIGUSR1, [](int) { wants_cutover = true; });
     Result<> outcome = admin.Run(Try(Blocking([&] {
       Printer printer;
-      migrate::Import(options, target, notes, tally,
-                      {.wants_cutover = [&] { return options.follows && wants_cutover; },
+      migrate::Import(options, target, tally,
+                      {.wants_cutover = [&] { return options.source.is_followed && wants_cutover; },
                        .wants_stop = WasInterrupted,
                        .say = std::bind_front(&Printer::Say, &printer),
                        .show_progress = std::bind_front(&Printer::ShowProgress, &printer)});
@@ -120,22 +123,12 @@ class ImportVerb : public Verb {
     return credentials;
   }
 
-  // Notes of another source or cluster would have the import delete keys that are not its own.
-  fs::path MakeNotesFolder(const Admin& admin, const migrate::SourceUrl& url) const {
-    const Config& config = admin.config();
-    const fs::path parent = notes_.empty()
-                                ? config.path.parent_path() / (config.name() + "-imports")
-                                : fs::path(notes_);
-    const fs::path folder =
-        parent / fmt::format("{}-{}-{:016x}", url.address, url.database.value_or(0),
-                             Raw(admin.view().settings.id));
-    std::error_code error;
-    fs::create_directories(folder, error);
-    if (!error) fs::permissions(folder, fs::perms::owner_all, error);
-    if (error)
-      Fail(Fault::kIo, "cannot make {}: {}; name another folder with --notes", folder.string(),
-           error.message());
-    return folder;
+  migrate::NotesPlace PlaceOfNotes(const Config& config, const migrate::SourceUrl& url) const {
+    return {.parent = notes_.empty() ? config.path.parent_path() / (config.name() + "-imports")
+                                     : fs::path(notes_),
+            .was_named = !notes_.empty(),
+            .address = url.address,
+            .database = url.database.value_or(0)};
   }
 
   std::string path_, from_, password_file_, authority_, certificate_, key_, notes_;
@@ -143,6 +136,7 @@ class ImportVerb : public Verb {
   bool follow_ = false;
   bool cutover_ = false;
   bool replace_ = false;
+  bool allow_evictions_ = false;
 };
 
 const RegisterVerb<ImportVerb> kImport(

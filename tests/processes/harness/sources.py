@@ -1,5 +1,7 @@
 """Real Redis and Valkey servers to import from and export to, and a plain way to compare keys."""
 
+import contextlib
+import signal
 import socket
 import subprocess
 import threading
@@ -54,16 +56,80 @@ class Servers:
         wait_until(lambda: all(b"slave" in call(node, "CLUSTER", "NODES") for node in nodes))
         return nodes
 
+    def start_with_replica(self, kind):
+        """Yields a primary and its replica."""
+        nodes = [self.start(kind, "--repl-diskless-sync-delay", 0) for _ in range(2)]
+        make_replica(nodes[1], of=nodes[0])
+        return nodes
+
+    def start_sentinel(self, primary):
+        """It watches the primary as "main", and fails over only when it is told to."""
+        settings = [f"sentinel monitor main {primary.replace(':', ' ')} 1",
+                    "sentinel down-after-milliseconds main 600000"]
+        sentinel = self.start_from_file(settings, "--sentinel")
+        wait_until(lambda: call(sentinel, "SENTINEL", "REPLICAS", "main"), "Sentinel to start")
+        return sentinel
+
+    def start_from_file(self, settings, *options):
+        """Starts a Redis that has a file of settings."""
+        port = self._ports.base + len(self.processes)
+        file = self._folder / f"{port}.conf"
+        file.write_text("\n".join([f"port {port}", "bind 127.0.0.1", f"dir {self._folder}",
+                                   f"logfile {port}.log", *settings, ""]))
+        return self._run(f"127.0.0.1:{port}", ["redis-server", file, *options])
+
+    def restart(self, address):
+        self.kill(address)
+        self._run(address, self.processes[address].args)
+
+    def _run(self, address, words):
+        self.processes[address] = subprocess.Popen(words)
+
+        def answers():
+            with contextlib.suppress(OSError):
+                return call(address, "INFO")
+
+        wait_until(answers, f"{address} to start")
+        return address
+
+    def kill(self, address):
+        self.processes[address].kill()
+        self.processes[address].wait()
+
+    @contextlib.contextmanager
+    def stalled(self, address):
+        self.processes[address].send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self.processes[address].send_signal(signal.SIGCONT)
+
     def close(self):
-        for server in self.processes.values():
-            server.kill()
-            server.wait()
+        for address in self.processes:
+            self.kill(address)
         self._ports.release()
 
 
 def call(address, *command):
     with Connection(address) as connection:
         return connection.call(*command)
+
+
+def info(address, name):
+    """One line of INFO, or None."""
+    lines = call(address, "INFO").decode().splitlines()
+    return dict(line.split(":", 1) for line in lines if ":" in line).get(name)
+
+
+def wait_replicating(replica, of):
+    wait_until(lambda: info(replica, "master_link_status") == "up"
+               and info(replica, "master_replid") == info(of, "master_replid")
+               and "online" in (info(of, "slave0") or ""), f"{replica} to follow {of}")
+
+
+def make_replica(server, of):
+    call(server, "REPLICAOF", *of.split(":"))
+    wait_replicating(server, of)
 
 
 def fill(client, large=0):
@@ -165,16 +231,14 @@ def assert_same(ours, theirs):
     assert [key for key in keys if abs(deadlines[key] - their_deadlines[key]) > 1000][:10] == []
 
 
-class Tripwire:
-    """A relay to a server. It calls `action` once, before it passes on the nth `pattern`."""
+class Relay:
+    """Stands before a server, and passes each piece of data through one of two functions."""
 
-    def __init__(self, server, pattern, action, nth=1):
-        self._server, self._pattern, self._action, self._left = server, pattern, action, nth
-        self._lock = threading.Lock()
+    def __init__(self, server, requests=bytes, replies=bytes):
+        self._server, self._requests, self._replies = server, requests, replies
         self._ports = PortRange()
         self._listener = socket.create_server(("127.0.0.1", self._ports.base))
         self.address = f"127.0.0.1:{self._ports.base}"
-        self._tripped = False
         threading.Thread(target=self._accept, daemon=True).start()
 
     def _accept(self):
@@ -185,33 +249,46 @@ class Tripwire:
             except OSError:
                 return
             far = socket.create_connection((host, int(port)))
-            for ends in ((near, far, True), (far, near, False)):
+            for ends in ((near, far, self._requests), (far, near, self._replies)):
                 ends[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 threading.Thread(target=self._pass_on, args=ends, daemon=True).start()
 
-    def _pass_on(self, source, sink, watches):
+    def _pass_on(self, source, sink, edit):
         with source:
             try:
                 while data := source.recv(1 << 20):
-                    if watches and self._pattern in data:
-                        self._count()
-                    sink.sendall(data)
+                    sink.sendall(edit(data))
                 sink.shutdown(socket.SHUT_RDWR)
             except OSError:
                 return
 
-    def _count(self):
-        with self._lock:
-            self._left -= 1
-            if self._left == 0:
-                self._action()
-                self._tripped = True
-
     def __enter__(self):
         return self
 
-    def __exit__(self, error, *_):
+    def __exit__(self, *_):
         self._listener.shutdown(socket.SHUT_RDWR)
         self._listener.close()
         self._ports.release()
+
+
+class Tripwire(Relay):
+    """It calls `action` once, before it passes on the nth `pattern`."""
+
+    def __init__(self, server, pattern, action, nth=1):
+        self._pattern, self._action, self._left = pattern, action, nth
+        self._lock = threading.Lock()
+        self._tripped = False
+        super().__init__(server, self._watch)
+
+    def _watch(self, data):
+        if self._pattern in data:
+            with self._lock:
+                self._left -= 1
+                if self._left == 0:
+                    self._action()
+                    self._tripped = True
+        return data
+
+    def __exit__(self, error, *_):
+        super().__exit__()
         assert error or self._tripped, f"{self._pattern} never came"

@@ -1,0 +1,14 @@
+# An import made its source evict keys, refuse writes or drop it
+
+**Found by** a model that tested 0.4.0.
+
+**Showed** An idle Redis at 80% of `maxmemory` evicted 7,700 of 16,000 keys. The import deleted its copies of them, and cut over. Under `noeviction` applications got `OOM`, and with `maxmemory-clients` the import never ended.
+
+**Cause** Eight readers each had up to 32 MiB of replies waiting, which Redis counts against its limits. An evicted key looked like a deleted one.
+
+**Fix** The readers share a quarter of the source's free memory, start small, and halve their rounds after a dropped connection. If the source has a limit, strings are reckoned at their worst and read in pieces, and a collection's size is asked first.
+Before a copy is deleted, its server must show that it has evicted nothing. The notes carry that across runs. `--allow-evictions` is the consent that a cache needs.
+
+**Test** `test_import_sources.py`.
+
+**Cost** With a limit, one more command for each collection, and smaller rounds as the source fills. The size of a collection of over 512 elements is an estimate, and one element cannot be split. If that causes an eviction, the import fails and says so.

@@ -1,0 +1,14 @@
+# After a failover of either side, an import left deleted keys behind
+
+**Found by** a model that tested 0.4.0.
+
+**Showed** The source failed over, or Harbor switched over, and the import ended. Clients deleted 40 keys. The next run called them the cluster's own, kept them, and succeeded.
+
+**Cause** Notes were filed by the typed address and the cluster's id, and a failover changes one of those. A deleted key's note was dropped too, though a promotion can bring the key back.
+
+**Fix** Notes are filed by the founder of Harbor's history, and record the source's replication, run and node ids. A run looks through both sites' folders for the notes that its source continues. Notes of deleted keys stay, and a key's first note is synced before its write.
+Where no notes are found but an earlier run is likely, and Harbor has one of the source's keys, the import refuses and asks for them.
+
+**Test** `test_import_notes.py`, which has notes that 0.4.0 wrote, and `test_import_failovers.py`.
+
+**Cost** Notes grow with every key that the import has met, and each new scan looks at the deleted ones again. Each batch of new keys costs a sync.

@@ -1,0 +1,122 @@
+#include "cli/migrate/notes_folder.h"
+
+#include "cli/migrate/source_client.h"
+#include "cli/migrate/tally.h"
+
+namespace harbor::migrate {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Folder {
+  fs::path path;
+  std::string address;
+  fs::file_time_type changed_at;
+};
+
+std::string Suffix(const NotesPlace& place, ClusterId cluster) {
+  return fmt::format("-{}-{:016x}", place.database, Raw(cluster));
+}
+
+std::vector<fs::path> EndingIn(const std::string& suffix, const fs::path& parent) {
+  std::vector<fs::path> found;
+  std::error_code is_missing;
+  for (const fs::path& path : fs::directory_iterator(parent, is_missing)) {
+    if (path.string().ends_with(suffix)) found.push_back(path);
+  }
+  return found;
+}
+
+// Those of any source's imports into the target's data, with the latest first.
+std::vector<Folder> ListFolders(const NotesPlace& place, const Target& target) {
+  const fs::path own = fs::absolute(place.parent);
+  std::vector<Folder> folders;
+  for (const fs::path& parent :
+       place.was_named ? std::vector{own} : EndingIn("-imports", own.parent_path())) {
+    for (const ClusterId cluster : target.kin()) {
+      const std::string suffix = Suffix(place, cluster);
+      for (const fs::path& path : EndingIn(suffix, parent)) {
+        const auto is_this = [&](const Folder& one) { return fs::equivalent(one.path, path); };
+        if (std::ranges::any_of(folders, is_this)) continue;
+        const std::string name = path.filename();
+        folders.push_back(
+            {path, name.substr(0, name.size() - suffix.size()), fs::last_write_time(path)});
+      }
+    }
+  }
+  std::ranges::sort(folders, std::greater(), &Folder::changed_at);
+  return folders;
+}
+
+bool HasServerAt(const Source& source, const std::string& address) {
+  return std::ranges::any_of(source.infos(), [&](const auto& shard) {
+    return shard.first == address || shard.second.ReplicaLines().contains(address);
+  });
+}
+
+std::optional<Bytes> FindSharedKey(Source& source, Target& target) {
+  std::optional<Bytes> shared;
+  SourceClient(source).Scan([&](const std::vector<Bytes>& keys) {
+    const KeyDigests found = target.Digest(keys);
+    for (size_t i = 0; i < keys.size(); ++i) {
+      if (found.digests[i].type != KeyType::kNone) shared = keys[i];
+    }
+    return !shared;
+  });
+  return shared;
+}
+
+void RequireFirstRun(const NotesPlace& place, const fs::path& own,
+                     const std::optional<Folder>& unfinished, Source& source, Target& target) {
+  const bool may_be_at_another_site = target.was_promoted() && !place.was_named;
+  if (!unfinished && !may_be_at_another_site) return;
+  bool is_empty = true;
+  target.ListKeys([&](const std::vector<Bytes>& keys) { return is_empty = keys.empty(); });
+  const std::optional<Bytes> key = is_empty ? std::nullopt : FindSharedKey(source, target);
+  if (!key) return;
+  Fail(Fault::kRefused,
+       "this cluster already has keys of the source, such as {}, and no notes of them were found. "
+       "{}. Otherwise name a new folder with --notes",
+       Quoted(*key),
+       unfinished
+           ? fmt::format("If the unfinished import from {} read the same data, rename {} to {}",
+                         unfinished->address, unfinished->path.string(), own.filename().string())
+           : "If an import into a former primary wrote them, name its NAME-imports with --notes");
+}
+
+}  // namespace
+
+std::unique_ptr<Notes> OpenNotes(const NotesPlace& place, Source& source, Target& target) try {
+  Lineage lineage = source.lineage();
+  lineage.names.insert(place.address);
+  std::vector<fs::path> ours;
+  std::optional<Folder> unfinished;
+  for (const Folder& folder : ListFolders(place, target)) {
+    const Notes::Summary summary = Notes::Peek(folder.path);
+    // 0.4.0 noted only the address, which may be another source's by the time that a move is over.
+    const bool is_of_a_member = summary.lineage.names.empty() && !summary.has_finished &&
+                                HasServerAt(source, folder.address);
+    if (folder.address == place.address || lineage.Continues(summary.lineage) || is_of_a_member) {
+      ours.push_back(folder.path);
+    } else if (!summary.has_finished && !unfinished) {
+      unfinished = folder;
+    }
+  }
+  if (ours.empty()) {
+    ours.push_back(place.parent / (place.address + Suffix(place, target.founder())));
+    RequireFirstRun(place, ours[0], unfinished, source, target);
+    fs::create_directories(ours[0]);
+    fs::permissions(ours[0], fs::perms::owner_all);
+  }
+  auto notes = std::make_unique<Notes>(ours[0]);
+  for (const fs::path& older : std::span(ours).subspan(1)) {
+    notes->Absorb(older);
+  }
+  notes->AddLineage(lineage);
+  return notes;
+} catch (const fs::filesystem_error& error) {
+  Fail(Fault::kIo, "cannot make {}: {}; name another folder with --notes", error.path1().string(),
+       error.code().message());
+}
+
+}  // namespace harbor::migrate

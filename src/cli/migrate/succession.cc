@@ -1,0 +1,129 @@
+#include "cli/migrate/succession.h"
+
+namespace harbor::migrate {
+namespace {
+
+// A replica reports to its primary every second, and the lag is in whole seconds.
+constexpr int64_t kMostLagSeconds = 2;
+
+load::Command WhoAreYou() { return {"INFO", "server", "replication"}; }
+
+bool AnyShardHas(const Source& source, const std::string& name, const std::string& value) {
+  return std::ranges::any_of(source.infos(),
+                             [&](const auto& shard) { return shard.second.Text(name) == value; });
+}
+
+}  // namespace
+
+void Succession::Begin(const Source& source) {
+  // A replica that cannot be asked may be the very server that the import has now failed over to.
+  const Lineage now = source.lineage();
+  const auto was_seen = [this](const auto& fork) { return last_.histories.contains(fork.first); };
+  if (std::ranges::any_of(now.forks, was_seen))
+    std::erase_if(replicas_, [](const auto& replica) { return !replica.second.has_followed; });
+  bystanders_.ForgetSilence();
+  Observe(source);
+  if (source.is_standalone()) sentinels_.Discover(source.shards()[0]);
+}
+
+void Succession::Observe(const Source& source) {
+  last_ = source.lineage();
+  for (auto& [address, replica] : replicas_) {
+    replica.is_vouched_for = false;
+  }
+  std::map<std::string, load::Command> newcomers;
+  for (const auto& [shard, info] : source.infos()) {
+    for (const auto& [address, line] : info.ReplicaLines()) {
+      if (!replicas_.contains(address)) {
+        if (info.Text(line, "state") != "online") continue;
+        newcomers[address] = WhoAreYou();
+      }
+      replicas_[address].is_vouched_for |= info.Number(line, "lag") <= kMostLagSeconds;
+    }
+  }
+  for (auto& [address, reply] : bystanders_.Ask(newcomers)) {
+    Hear(source, address, reply);
+  }
+}
+
+void Succession::Hear(const Source& source, const std::string& address,
+                      Result<load::Reply>& reply) {
+  const ServerInfo info(reply.ok() ? reply->text : "");
+  Replica& replica = replicas_[address];
+  replica.follows = info.Text("role") == "slave" &&
+                    AnyShardHas(source, "master_replid", info.Text("master_replid"));
+  replica.has_followed |= replica.follows;
+}
+
+void Succession::RequireNoSuccessor(const Source& source) {
+  if (const auto verdict = sentinels_.Ask()) {
+    const auto& [shard, info] = *source.infos().begin();
+    if (verdict->is_failing_over || !verdict->run_ids.contains(info.Text("run_id")))
+      Fail(Fault::kUnavailable, "Sentinel does not take {} for the primary", shard);
+  }
+  std::map<std::string, load::Command> questions;
+  for (const auto& [address, replica] : replicas_) {
+    questions[address] = WhoAreYou();
+  }
+  for (auto& [address, reply] : bystanders_.Ask(questions)) {
+    Hear(source, address, reply);
+    const Replica& replica = replicas_[address];
+    if (!reply.ok()) {
+      const bool has_stopped = replica.has_followed && reply.Is(Fault::kUnreachable);
+      if (replica.is_vouched_for || has_stopped) continue;
+      Fail(Fault::kUnavailable,
+           "the replica {} has left its primary and does not answer, so it may have taken over",
+           address);
+    }
+    const ServerInfo info(reply->text);
+    if (AnyShardHas(source, "run_id", info.Text("run_id"))) {
+      replicas_.erase(address);
+    } else if (AnyShardHas(source, "master_replid", info.Text("master_replid2")) ||
+               (replica.has_followed && info.Text("role") == "master")) {
+      Fail(Fault::kUnavailable, "the replica {} has become a primary, or follows a new one",
+           address);
+    }
+  }
+}
+
+std::vector<std::string> Succession::AllReplicas() const {
+  std::vector<std::string> all;
+  for (const auto& [address, replica] : replicas_) {
+    all.push_back(address);
+  }
+  return all;
+}
+
+std::vector<std::string> Succession::ReachedReplicas() const {
+  std::vector<std::string> reached = AllReplicas();
+  std::erase_if(reached, [this](const std::string& one) { return !replicas_.at(one).follows; });
+  return reached;
+}
+
+std::string Succession::FindPrimary(const std::string& last) {
+  sentinels_.ForgetSilence();
+  const auto verdict = sentinels_.Ask();
+  // The last address comes first, since it may be one that moves with the primary.
+  std::vector<std::string> candidates = {last};
+  if (verdict && replicas_.contains(verdict->address)) candidates.push_back(verdict->address);
+  Error trouble(Fault::kUnavailable, fmt::format("{} has failed over", last));
+  for (const std::string& candidate : candidates) {
+    try {
+      const auto [address, info] = PrimaryOf(candidate);
+      if (!verdict || verdict->run_ids.contains(info.Text("run_id"))) return address;
+    } catch (const Error& error) {
+      trouble = error;
+    }
+  }
+  throw Error(trouble);
+}
+
+std::pair<std::string, ServerInfo> Succession::PrimaryOf(std::string address) const {
+  load::Client client(credentials_);
+  const ServerInfo info(Demand(client, address, WhoAreYou()).text);
+  if (info.Text("role") != "slave") return {address, info};
+  address = info.Text("master_host") + ":" + info.Text("master_port");
+  return {address, ServerInfo(Demand(client, address, WhoAreYou()).text)};
+}
+
+}  // namespace harbor::migrate

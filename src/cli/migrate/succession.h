@@ -1,0 +1,49 @@
+#pragma once
+
+#include "cli/migrate/sentinels.h"
+#include "cli/migrate/source.h"
+
+namespace harbor::migrate {
+
+// Who leads a source, through its failovers. A primary that was replaced while it was stalled or
+// cut off still calls itself one. So this remembers every replica that the import has seen listed,
+// and asks those and the Sentinels.
+class Succession {
+ public:
+  explicit Succession(const load::Credentials& credentials)
+      : credentials_(credentials), bystanders_(credentials), sentinels_(credentials) {}
+
+  // Call this for each new Source, and the next whenever it has been examined.
+  void Begin(const Source& source);
+  void Observe(const Source& source);
+
+  // Throws kUnavailable if another server has, or may have, taken over from one of the source's.
+  void RequireNoSuccessor(const Source& source);
+  std::vector<std::string> AllReplicas() const;
+  // Those that said themselves, in that call, that they follow the source.
+  std::vector<std::string> ReachedReplicas() const;
+
+  // Where a standalone source that was at this address is now. Only that server or the Sentinels
+  // can name another, since a replica may also be split off on purpose. Throws kUnavailable.
+  std::string FindPrimary(const std::string& last);
+
+ private:
+  struct Replica {
+    bool is_vouched_for = false;  // A primary has just heard from it.
+    bool follows = false;         // By its own last answer.
+    bool has_followed = false;    // So its address is right from here too.
+  };
+
+  void Hear(const Source& source, const std::string& address, Result<load::Reply>& reply);
+  std::vector<std::string> ReplicasThat(bool follow) const;
+  // Yields the address and INFO of that server, or of its primary if it is a replica.
+  std::pair<std::string, ServerInfo> PrimaryOf(std::string address) const;
+
+  const load::Credentials credentials_;
+  Bystanders bystanders_;
+  Sentinels sentinels_;
+  Lineage last_;
+  std::map<std::string, Replica> replicas_;  // By address.
+};
+
+}  // namespace harbor::migrate

@@ -1,0 +1,183 @@
+"""A cutover proves what it prints, or else leaves the source open."""
+
+import shutil
+import signal
+
+import pytest
+
+from harness import ClusterClient, Connection, ReplyError, wait_until
+from harness.imports import CLOSING
+from harness.sources import Relay, Tripwire, call, fill
+
+CUTOVER = ["--cutover", "--pause", "60s"]
+OVERFLOW = ["OVERFLOW", "FAIL", "INCRBY", "u8", "#9", -1]
+
+
+def is_closed(server):
+    return call(server, "CONFIG", "GET", "min-replicas-to-write")[1] != b"0"
+
+
+def follow(target, source):
+    target.launch(source, "--follow", "--pause", "60s")
+    target.wait_for("Following")
+
+
+@pytest.mark.parametrize("end", [signal.SIGUSR1, signal.SIGINT], ids=["cutover", "stop"])
+def test_strings_that_changed_unreported_are_carried(target, servers, end):
+    source = servers.start("redis")
+    call(source, "SET", "grown", 1)
+    follow(target, source)
+    for key in ("made", "grown"):
+        call(source, "BITFIELD", key, *OVERFLOW)
+    target.end(end)
+    target.assert_same_as(source)
+
+
+@pytest.mark.parametrize("command", [("SET", "secret", 1), ("SET", "secret", 1, "EX", 9000),
+                                     ("DEL", "secret-too")], ids=["lasting", "expiring", "deleted"])
+def test_a_count_shows_a_key_whose_report_is_lost(target, servers, command):
+    source = servers.start("redis")
+    call(source, "SET", "secret-too", 1)
+
+    def garble(data):
+        return data.replace(b"secret", b"public") if b"invalidate" in data else data
+
+    with Relay(source, replies=garble) as relay:
+        follow(target, relay.address)
+        call(source, *command)
+        assert "has not reported all changes" in target.end(signal.SIGUSR1)
+    target.assert_same_as(source)
+
+
+def test_a_key_that_expires_in_the_pause_does_not_upset_the_count(target, servers):
+    source = servers.start("redis")
+
+    def expire():
+        ClusterClient([source]).pipeline([("CLIENT", "UNPAUSE"), ("SET", "brief", 1, "PX", 100),
+                                          ("CLIENT", "PAUSE", 60_000, "WRITE")])
+        wait_until(lambda: call(source, "GET", "brief") is None)
+
+    with Tripwire(source, CLOSING, expire) as relay:
+        assert "has not reported" not in target.run(relay.address, *CUTOVER)
+    target.assert_same_as(source)
+
+
+def test_a_swap_is_seen_though_the_statistics_are_reset(target, servers):
+    source = servers.start("redis")
+    client = ClusterClient([source])
+    client.pipeline([("SET", "price", "old"), ("SELECT", 1), ("SET", "price", "new")])
+    follow(target, source + "/0")
+    client.pipeline([("SWAPDB", 0, 1), ("CONFIG", "RESETSTAT")])
+    target.end(signal.SIGUSR1)
+    target.assert_same_as(source)
+
+
+@pytest.mark.parametrize("database", [0, 1])
+def test_only_a_flush_of_its_own_database_starts_an_import_again(target, servers, database):
+    source = servers.start("redis")
+    fill(ClusterClient([source]))
+    follow(target, source + "/0")
+    ClusterClient([source]).pipeline([("SELECT", database), ("FLUSHDB", "SYNC"), ("SET", "new", 1)])
+    if database == 0:
+        wait_until(lambda: not target.client.call("EXISTS", "hash"))
+    assert ("flushed" in target.end(signal.SIGUSR1)) == (database == 0)
+    target.assert_same_as(source)
+
+
+def test_a_primary_whose_replica_has_taken_over_is_not_closed(target, servers):
+    old, new = servers.start_with_replica("redis")
+    follow(target, old)
+    call(new, "REPLICAOF", "NO", "ONE")
+    call(new, "SET", "payment", 1)
+    target.running.send_signal(signal.SIGUSR1)
+    target.wait_for("has become a primary")
+    assert not is_closed(old)
+    call(old, "REPLICAOF", *new.split(":"))
+    target.end(signal.SIGUSR1)
+    assert target.client.call("GET", "payment") == b"1" and is_closed(new)
+
+
+def test_a_replica_that_has_died_holds_up_no_cutover(target, servers):
+    primary, replica = servers.start_with_replica("redis")
+    follow(target, primary)
+    servers.kill(replica)
+    assert f"{replica} could not be closed" in target.end(signal.SIGUSR1)
+
+
+def test_the_source_stays_closed_after_a_failover_or_a_restart(target, servers):
+    primary, replica = servers.start_with_replica("valkey")
+    assert "would take writes after a restart" in target.run(primary, *CUTOVER)
+    call(replica, "REPLICAOF", "NO", "ONE")
+    saved = servers.start_from_file([])
+    assert "CONFIG REWRITE" in target.run(saved, *CUTOVER)
+    servers.restart(saved)
+    for server in (replica, saved):
+        with pytest.raises(ReplyError, match="NOREPLICAS"):
+            call(server, "SET", "late", 1)
+
+
+def test_a_stalled_harbor_keeps_no_source_closed(target, servers):
+    source = servers.start("redis")
+    nodes = [target.site.running[node["name"]] for node in target.site.processes("node")]
+
+    def signal_harbor(number):
+        for node in nodes:
+            node.send_signal(number)
+
+    with Tripwire(source, CLOSING, lambda: signal_harbor(signal.SIGSTOP)) as relay:
+        target.launch(relay.address, "--cutover", "--pause", "8s")
+        wait_until(lambda: b"client|unpause" in call(source, "INFO", "all"), "the reopening")
+        call(source, "SET", "payment", 1)
+        # It was the timer that reopened it, for the import still waits for Harbor.
+        assert target.log.read_text().splitlines()[-1].startswith("Closing the source")
+        signal_harbor(signal.SIGCONT)
+        target.end(signal.SIGUSR1)
+    target.assert_same_as(source)
+
+
+def test_no_cutover_goes_into_a_cluster_that_was_made_anew(target, servers):
+    source = servers.start("redis")
+    call(source, "SET", "payment", 1)
+    follow(target, source)
+    target.running.send_signal(signal.SIGSTOP)
+    for process in target.site.processes():
+        target.site.kill(process["name"])
+        shutil.rmtree(process["data_dir"])
+    target.site.start_all()
+    target.running.send_signal(signal.SIGUSR1)
+    assert "has been made anew" in target.end(signal.SIGCONT, expect=1)
+    assert not is_closed(source)
+    target.run(source, *CUTOVER)
+    target.assert_same_as(source)
+
+
+def test_no_cutover_goes_into_a_former_primary(start_pair, servers):
+    pair, source = start_pair(primary=3, dr=14, logs=1, link_rtt_ms=2), servers.start("redis")
+    call(source, "SET", "payment", 1)
+    with Tripwire(source, CLOSING, lambda: pair.run("primary", "switchover", "--to=dr")) as relay:
+        done = pair.run("primary", "import", f"--from=redis://{relay.address}", *CUTOVER, expect=1)
+    assert "is no longer the primary" in done.stderr
+    assert not is_closed(source)
+
+
+def test_following_outlasts_a_source_that_is_busy_or_has_too_many_clients(target, servers):
+    source = servers.start("redis", "--busy-reply-threshold", 10)
+    follow(target, source + "/1")
+    with Connection(source) as client:
+        client.call("SELECT", 1)
+        client.send(("EVAL", "while true do end", 0))
+        target.wait_for("SELECT failed")
+        call(source, "SCRIPT", "KILL")
+        client.read()
+        client.call("SET", "payment", 1)
+        target.end(signal.SIGUSR1)
+
+    source = servers.start("redis")
+    follow(target, source)
+    with Connection(source) as client:
+        client.call("CONFIG", "SET", "maxclients", 1)
+        client.call("SET", "refund", 1)
+        target.wait_for("Scanning again")
+        client.call("CONFIG", "SET", "maxclients", 500)
+    target.end(signal.SIGUSR1)
+    assert [target.client.call("GET", key) for key in ("payment", "refund")] == [b"1", b"1"]

@@ -1,0 +1,101 @@
+"""An import finds the notes of its earlier runs, and no other source's."""
+
+import re
+import signal
+import tarfile
+from pathlib import Path
+
+import pytest
+
+from harness import wait_until
+from harness.imports import named_keys
+from harness.sources import call, contents_of_harbor
+
+# 0.4.0 wrote these as it followed a source with the keys below, until it was killed.
+OLD_NOTES = Path(__file__).parent / "releases" / "notes" / "0.4.0.tar.xz"
+VOUCHERS = ["kept", 1, "changed", 1, "spent", 1]
+
+
+def abandon_import(target, source):
+    target.launch(source, "--follow")
+    target.wait_for("Following")
+    target.end(signal.SIGKILL, expect=-signal.SIGKILL)
+
+
+def folders(target):
+    return sorted((target.site.dir / "target-imports").iterdir())
+
+
+def plant_old_import(target, servers, *addresses):
+    target.run(servers.start("redis"))
+    cluster_id = folders(target)[0].name.rpartition("-")[2]
+    for address in addresses:
+        with tarfile.open(OLD_NOTES) as archive:
+            archive.extractall(target.site.dir / "target-imports" / f"{address}-0-{cluster_id}")
+    target.client.pipeline([("SET", key, 1) for key in VOUCHERS[::2]])
+
+
+@pytest.mark.parametrize("was_at", [0, 1], ids=["same address", "now the replica"])
+def test_an_import_that_0_4_0_began_goes_on(target, servers, was_at):
+    nodes = servers.start_with_replica("redis")
+    plant_old_import(target, servers, nodes[was_at])
+    call(nodes[0], "MSET", "kept", 1, "changed", 2)
+    target.run(nodes[0], "--cutover", "--pause", "60s")
+    target.assert_same_as(nodes[0])
+
+
+def test_two_folders_of_one_source_become_one(target, servers):
+    primary, replica = servers.start_with_replica("redis")
+    call(primary, "MSET", "kept", 1, "changed", 1)
+    target.run(primary)
+    [newer] = folders(target)
+    plant_old_import(target, servers, replica)
+    newer.touch()
+    assert named_keys(target.run(primary, expect=1)) == ["spent"]
+    assert not [folder for folder in folders(target) if folder.name.startswith(replica)]
+    target.run(primary, "--replace")
+    target.assert_same_as(primary)
+
+
+def test_a_promoted_replica_is_the_same_source_unless_it_left_before(target, servers):
+    old, new = servers.start_with_replica("redis")
+    clone = servers.start("redis", "--replicaof", *old.split(":"))
+    call(old, "SET", "early", 1)
+    wait_until(lambda: b"db0" in call(clone, "INFO") and b"status:up" in call(clone, "INFO"))
+    call(clone, "REPLICAOF", "NO", "ONE")
+    call(clone, "RENAME", "early", "elsewhere")
+    call(old, "MSET", *VOUCHERS)
+    abandon_import(target, old)
+    target.run(clone, "--replace")
+
+    call(old, "DEL", "early")
+    wait_until(lambda: call(new, "EXISTS", "kept") and not call(new, "EXISTS", "early"))
+    servers.kill(old)
+    call(new, "REPLICAOF", "NO", "ONE")
+    call(new, "DEL", "spent")
+    target.run(new)
+    assert sorted(contents_of_harbor(target.client)[0]) == [b"changed", b"elsewhere", b"kept"]
+
+
+def test_a_source_that_only_looks_like_an_earlier_one_is_asked_about(target, servers):
+    first, second = servers.start("redis"), servers.start("redis")
+    call(first, "MSET", *VOUCHERS)
+    abandon_import(target, first)
+    call(second, "SET", "kept", 1)
+    old, new = re.search(r"rename (\S+) to (\S+)\. ", target.run(second, expect=1)).groups()
+    Path(old).rename(Path(old).with_name(new))
+    target.run(second)
+    target.assert_same_as(second)
+
+
+def test_notes_that_were_left_at_the_other_site_are_asked_for(start_pair, servers, tmp_path):
+    pair, source = start_pair(primary=3, dr=14, logs=1, link_rtt_ms=2), servers.start("redis")
+    command = ["import", "--from", f"redis://{source}", "--replace"]
+    call(source, "MSET", *VOUCHERS)
+    pair.run("primary", *command)
+    notes = (pair.dir / "primary-imports").rename(tmp_path / "far-away")
+    pair.run("primary", "switchover", "--to", "dr")
+    call(source, "DEL", "spent")
+    assert "no notes of them were found" in pair.run("dr", *command, expect=1).stderr
+    pair.run("dr", *command, "--notes", notes)
+    assert sorted(contents_of_harbor(pair.client("dr"))[0]) == [b"changed", b"kept"]
