@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "mirror/awaited_word.h"
 #include "mirror/own_settings.h"
 #include "mirror/peer_addresses.h"
 #include "mirror/recollection.h"
@@ -12,7 +13,10 @@ LogMirror::LogMirror(OpenLog& open_log, PeerLinks& links, const MirrorOptions& o
     : open_log_(open_log), links_(links), options_(options), sink_(open_log) {
   scope_.Spawn(FollowPeers());
   scope_.Spawn(RecordWhatIsKept());
-  if (open_log.id() == LogId{}) scope_.Spawn(KeepTellingWhereabouts(open_log));
+  if (open_log.id() == LogId{}) {
+    scope_.Spawn(KeepTellingWhereabouts(open_log));
+    scope_.Spawn(KeepSpreadingWord(open_log));
+  }
   scope_.Spawn(HeedLateWitnesses(open_log, links, [this] {
     return std::ranges::any_of(shippers_, [](const auto& one) {
       return one.second->status().obstacle == Obstacle::kFork;
@@ -34,6 +38,15 @@ void LogMirror::Forget(const std::string& peer) {
   if (const auto stopped = shippers_.extract(peer)) StartShipper(stopped.mapped()->peer());
 }
 
+Task<> LogMirror::StoreWatermarks() {
+  Gather<Done> stored;
+  for (const auto& [name, shipper] : shippers_) {
+    stored.Add(0, shipper->StoreWatermark().Get());
+  }
+  while (co_await stored.Next()) {
+  }
+}
+
 Task<> LogMirror::FollowPeers() {
   while (true) {
     const Settings& settings = open_log_.state().settings;
@@ -46,9 +59,9 @@ Task<> LogMirror::FollowPeers() {
       const ClusterId was = shipper->second->peer().id;
       if (peer == nullptr || (was != ClusterId{} && was != peer->id)) {
         open_log_.SetWatermark(shipper->first, std::nullopt);
+        open_log_.peer_filters.erase(shipper->first);
       }
-      const bool unchanged = peer != nullptr && *peer == shipper->second->peer();
-      shipper = unchanged ? std::next(shipper) : shippers_.erase(shipper);
+      shipper = shipper->second->IsOutdated() ? shippers_.erase(shipper) : std::next(shipper);
     }
     for (const Peer& peer : settings.peers) {
       if (!shippers_.contains(peer.name)) StartShipper(peer);

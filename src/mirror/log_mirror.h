@@ -14,6 +14,8 @@ class LogMirror {
   Sink& sink() { return sink_; }
   // Drops the peer's watermark, and any answers from it that are on their way.
   void Forget(const std::string& peer);
+  // For the log's heir.
+  Task<> StoreWatermarks();
   std::map<std::string, PeerStatus> status() const;
   // Returns once every peer to which entries are flowing holds them all.
   Task<> AwaitShipped();

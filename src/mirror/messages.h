@@ -87,9 +87,10 @@ struct SinkState {
   bool lacks_room = false;  // It would refuse again what the source is waiting to send.
   std::optional<SinkTime> time;
   FormatLevel level = FormatLevel::kUnknown;  // Of its log, which takes nothing from a higher one.
+  Added<CatchUpGoal> catch_up;                // As it has stored it.
   HARBOR_FIELDS(takes_entries, last, last_term, has_source_last, reign, followed, origin_name,
                 filter, seed, may_go_back, progress, primaries, damage, wants_rows, lacks_room,
-                time, level);
+                time, level, catch_up);
 };
 
 // Asks, linearizably, where the sink stands. kCorrupt: its log is closed for having lost data.
@@ -104,8 +105,10 @@ struct Probe {
   std::vector<Address> source_addresses;  // The sender's comes first.
   Reign to_join;  // Set by a source that is about to ship, for the sink's cluster to follow.
   ReignNews news;
-  bool awaits_room = false;  // What the source last sent was refused with kNoSpace.
-  HARBOR_FIELDS(route, last, last_term, source_name, source_addresses, to_join, news, awaits_room);
+  bool awaits_room = false;     // What the source last sent was refused with kNoSpace.
+  Added<CatchUpGoal> catch_up;  // From a primary that awaits the sink.
+  HARBOR_FIELDS(route, last, last_term, source_name, source_addresses, to_join, news, awaits_room,
+                catch_up);
 };
 
 // Tells a peer that is new, or holds other data, that the sender has the history of an earlier

@@ -37,6 +37,14 @@ Shipper::Shipper(OpenLog& open_log, Peer peer, PeerLink& link, const MirrorOptio
   scope_.Spawn(Run());
 }
 
+bool Shipper::IsOutdated() const {
+  const Peer* peer = open_log_.state().settings.FindPeer(peer_.name);
+  if (peer == nullptr || *peer != peer_) return true;
+  // The log may never have bound the pause in between.
+  const Added<CatchUpGoal> goal = GoalFor(open_log_, peer_, 0);
+  return goal && (!goal_ || goal->since != goal_->since);
+}
+
 Task<> Shipper::Run() {
   Duration pause{};
   Instant closed_since{};
@@ -62,7 +70,10 @@ Task<> Shipper::Run() {
     }
     if (progress_at() > began) pause = {};
     const bool has_lasted = Now() - std::max(began, progress_at()) >= kLeastPatience;
-    if (pause >= 200ms || has_lasted) NoteProblem({ended.error().what(), ended_by_});
+    if (pause >= 200ms || has_lasted) {
+      NoteProblem({ended.error().what(), ended_by_});
+      std::ignore = co_await Try(evidence_.StoreWatermark());
+    }
     // If it can be, the pause is spent at the peer, which cuts it short when the log moves there.
     locate.past = sink_ ? sink_->epoch : Epoch{};
     const bool sink_left = ended.Is(Fault::kNotOwner) || ended.Is(Fault::kUnreachable);
@@ -130,6 +141,7 @@ Task<> Shipper::Converse(Locate locate) {
                          claims && shared >= shown_from_ ? std::optional(shared) : std::nullopt);
   asked_while_outranked_ = was_outranked;
   sink_takes_entries_ = sink.takes_entries;
+  co_await evidence_.NoteAnswer(open_log_.peer_filters[peer_.name], claims ? shared : 0);
   problem_ = {peer_.paused ? "shipping is paused" : ""};
   if (peer_.paused) co_return;
   if (!sink.takes_entries) {
@@ -159,7 +171,8 @@ Task<SinkState> Shipper::FirstAnswer(Position last) {
     Result<SinkState> answer = co_await early->answer.Outcome();
     // It was asked without the log's end, so it tells nothing of a sink that is ahead or apart.
     if (answer.ok() && Now() < early->asked_at + kLeastPatience && early->peer == sink_->id &&
-        HoldsEndOf(*answer) && last - answer->last <= kMostBehindWhenEarly) {
+        HoldsEndOf(*answer) && last - answer->last <= kMostBehindWhenEarly &&
+        !IsNewGoal(goal_, answer->catch_up, answer->last)) {
       // The former owner may have shown a higher watermark since.
       shown_from_ = last;
       co_return std::move(*answer);
@@ -174,6 +187,7 @@ Task<SinkState> Shipper::Ask(Position last, Reign to_join) {
   probe.last_term = open_log_.state().history.IdAt(last);
   probe.to_join = to_join;
   probe.awaits_room = awaits_room_;
+  probe.catch_up = goal_;
   Gather<SinkState> call;
   // On the batches' own connection, so that a dead one is found out and replaced.
   call.Add(0,

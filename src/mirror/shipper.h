@@ -2,6 +2,8 @@
 
 #include "log/owner/open_log.h"
 #include "mirror/batch_sender.h"
+#include "mirror/catch_up.h"
+#include "mirror/evidence_keeper.h"
 #include "mirror/peer_status.h"
 
 namespace harbor {
@@ -13,6 +15,9 @@ class Shipper {
   Shipper(OpenLog& open_log, Peer peer, PeerLink& link, const MirrorOptions& options);
 
   const Peer& peer() const { return peer_; }
+  // Whether the log's settings have changed the peer, or since when it is awaited.
+  bool IsOutdated() const;
+  Future<> StoreWatermark() { return Start(scope_, evidence_.StoreWatermark()); }
   PeerStatus status() const;
   bool streaming() const { return sender_.running(); }
   // The lag, while entries are flowing; otherwise 0.
@@ -51,6 +56,8 @@ class Shipper {
   const MirrorOptions& options_;
   // Each change of the peer, or of the log's owner, starts a new shipper.
   const Position end_at_start_ = open_log_.entries.last();
+  const Added<CatchUpGoal> goal_ = GoalFor(open_log_, peer_, end_at_start_);
+  EvidenceKeeper evidence_{open_log_, peer_};
 
   std::optional<EarlyProbe> early_;
   BatchSender sender_;

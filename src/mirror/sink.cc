@@ -4,6 +4,7 @@
 #include "cluster/members/placement.h"
 #include "core/runtime/stages.h"
 #include "mirror/admission.h"
+#include "mirror/catch_up.h"
 #include "mirror/following.h"
 #include "mirror/new_values.h"
 
@@ -57,6 +58,10 @@ Task<SinkState> Sink::Describe(Probe probe) {
     }
     if (!probe.to_join.empty()) co_await JoinReign(open_log_, probe.to_join, probe.news);
     co_await SettleEnd();
+    // Last, so that no answer shows the reign as followed without it.
+    if (NeedsGoal(open_log_, probe.catch_up)) {
+      co_await open_log_.directory->Commit({.catch_up = probe.catch_up}).Get();
+    }
     damage = open_log_.landed.WhyUnsound();
   }
   const Position last = open_log_.entries.stored();

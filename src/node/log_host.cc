@@ -33,8 +33,6 @@ constexpr Duration kLongestStop = 2s;
 constexpr Duration kLastCommitWait = 200ms;
 constexpr Duration kPrepareWait = 1s;
 constexpr Duration kLongestFarewell = 300ms;
-// For those who poll a watermark to see where it ended.
-constexpr Duration kLastPolls = 30ms;
 // For a source to hear of the heir and connect to it, which takes three round trips.
 constexpr Duration kSourceNotice = 200ms;
 
@@ -269,7 +267,6 @@ Task<> LogHost::ClaimAndServe(LogId log, Held& held) {
   if (!held.open) co_return;
   // Its last entries are committed, so they need not wait for the heir to ship them.
   co_await FirstOf(held.open->mirror.AwaitShipped(), Pause(kLongestFarewell));
-  co_await Sleep(kLastPolls);
 }
 
 Task<> LogHost::Serve(Held& held) {
@@ -383,6 +380,7 @@ Task<> LogHost::PrepareHeir(Held& held) {
   const PrepareToInherit request{open_log.id(), HoldersToRecover(open_log)};
   const auto prepared = co_await Try(cluster_.Call(held.heir, request, {.timeout = kPrepareWait}));
   co_await SleepUntil(source_ready);
+  co_await FirstOf(held.open->mirror.StoreWatermarks(), Pause(kLastCommitWait));
 }
 
 Task<> LogHost::Quiesce(Held& held) {
@@ -445,12 +443,6 @@ std::shared_ptr<ServedLog> LogHost::Find(LogId log) {
   if (held == held_.end() || !held->second.open) return nullptr;
   const OpenLog& open_log = held->second.open->open_log;
   return open_log.context.closed() || open_log.executor.stopped() ? nullptr : open_log.served();
-}
-
-std::shared_ptr<ServedLog> LogHost::FindLeaving(LogId log) {
-  const auto held = held_.find(log);
-  if (held == held_.end() || !held->second.open || held->second.heir == NodeId{}) return nullptr;
-  return held->second.open->open_log.served();
 }
 
 LogHost::Hosted& LogHost::Get(LogId log) {

@@ -42,7 +42,6 @@ class LogHost final : public LogRouter {
   Task<> Stop();
 
   std::shared_ptr<ServedLog> Find(LogId log) override;
-  std::shared_ptr<ServedLog> FindLeaving(LogId log) override;
   const View& view() const override { return cluster_.view(); }
   WallMs Date() const override { return cluster_.clock().Civil(); }
   NodeId self() const override { return cluster_.self(); }

@@ -62,8 +62,9 @@ struct LogDescription {
   std::optional<Widening> widening;
   Seed seed;
   WallMs date_ms = 0;  // As its cluster agrees on it.
+  Added<CatchUpGoal> catch_up;
   HARBOR_FIELDS(settings, history, origin, first, end, whole, writable, earliest_rewind, widening,
-                seed, date_ms);
+                seed, date_ms, catch_up);
 };
 
 // Linearizable. Waits until the log has bound this version of the settings, or a later one.

@@ -100,6 +100,7 @@ class FakeLog final : public ServedLog {
 
   void SetWatermark(const std::string& peer, Position position) {
     watermarks_[peer] = position;
+    last_receipts_[peer] = ++receipts_;
     moved_.Notify();
   }
 
@@ -142,6 +143,13 @@ class FakeLog final : public ServedLog {
     return copy_filter ? *copy_filter : peer.filter;
   }
 
+  bool KnowsFilterOf(std::string_view /*peer*/) const override { return knows_filters; }
+
+  uint64_t LastReceiptFrom(std::string_view peer) const override {
+    const auto found = last_receipts_.find(peer);
+    return found == last_receipts_.end() ? 0 : found->second;
+  }
+
   bool Beat() override {
     if (closed_ || !settings_.TakesWrites()) return false;
     workspace_->Begin(store_.rows, WallNow());
@@ -160,6 +168,7 @@ class FakeLog final : public ServedLog {
   std::optional<Fault> refusal;
   // What every peer says that it keeps, if that is not what the settings ask.
   std::optional<Filter> copy_filter;
+  bool knows_filters = true;
   std::deque<Pending> pending;
   size_t jobs = 0;
   mutable size_t watermark_reads = 0;
@@ -193,6 +202,10 @@ class FakeLog final : public ServedLog {
       store_.rows->Apply(*run);
       store_.runs.push_back(run);
       waiters_->Note(*run);
+      // A watermark past the end stands for a peer that confirms each entry as it comes.
+      for (const auto& [peer, watermark] : watermarks_) {
+        if (watermark >= run->last) SetWatermark(peer, watermark);
+      }
     }
   }
 
@@ -200,6 +213,8 @@ class FakeLog final : public ServedLog {
   const Settings& settings_;
   std::unique_ptr<Workspace> workspace_;
   std::map<std::string, Position, std::less<>> watermarks_;
+  uint64_t receipts_ = 0;
+  std::map<std::string, uint64_t, std::less<>> last_receipts_;
   const std::shared_ptr<KeyWaiters> waiters_ = std::make_shared<KeyWaiters>();
   bool closed_ = false;
   Signal moved_;

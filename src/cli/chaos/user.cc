@@ -286,7 +286,6 @@ void User::Inspect(uint32_t log) {
     const auto record = [&](const Answer& answer, Gauge gauge, const Reply& position) {
       recorder_.Add(log, Reading{answer.span, gauge, Position(position.AsInteger())});
     };
-    // HARBOR.WATERMARK proves no ownership; HARBOR.POSITION after it does.
     const Answer source =
         Ask(recorder_.source(), log,
             {{"HARBOR.WATERMARK", key, recorder_.standby().name()}, {"HARBOR.POSITION", key}});

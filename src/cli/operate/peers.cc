@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cli/operate/awaited_guard.h"
 #include "cli/operate/rivals.h"
 #include "cli/operate/role_change.h"
 #include "cluster/members/levels.h"
@@ -75,6 +76,23 @@ Peer& Named(Settings& settings, const std::string& name) {
   return *found;
 }
 
+// A peer that is in reach knows whether it is awaited by the time that the command ends, even if
+// some log here does not answer.
+Task<> AwaitKnown(Site& site, std::vector<Address> former_peer = {}) {
+  if (Reigns(site.settings())) co_await SpreadWordFrom(site, {std::move(former_peer)});
+  co_await DescribeOwnLogs(site);
+}
+
+// Only once the peer is recorded is the log kept for it.
+Task<> FindObstacle(Site& site, const Peer& peer, std::string& first) {
+  if (site.settings().role.Is<roles::Founding>()) co_return;
+  const std::vector<LogDescription> logs = co_await site.DescribeLogs();
+  for (std::string& obstacle : co_await site.ForEachLog<std::string>(
+           [&](LogId log) { return ObstacleAt(site, peer, log, logs[Raw(log)]); })) {
+    if (first.empty()) first = std::move(obstacle);
+  }
+}
+
 }  // namespace
 
 Task<SinkState> ProbeOnce(Network& link, const Peer& peer, LogId log, const LogDescription& own) {
@@ -107,24 +125,27 @@ Task<ClusterId> CheckPeer(Site& site, Network& link, Peer peer, bool force) {
 
 Task<std::string> AddPeer(Site& site, Peer peer, bool force) {
   peer.id = co_await CheckPeer(site, site.network(), peer, force);
-  co_await site.Update([&peer](Settings& settings) {
+  const auto add = [&peer](Settings& settings) {
     if (settings.FindPeer(peer.name) == nullptr) settings.peers.push_back(peer);
     Named(settings, peer.name) = peer;
-  });
-  if (site.settings().role.Is<roles::Founding>()) co_return "";
-  // Only from now on is the log kept for it.
-  const std::vector<LogDescription> logs = co_await site.DescribeLogs();
-  for (std::string& obstacle : co_await site.ForEachLog<std::string>(
-           [&](LogId log) { return ObstacleAt(site, peer, log, logs[Raw(log)]); })) {
-    if (!obstacle.empty()) co_return std::move(obstacle);
-  }
-  co_return "";
+  };
+  std::string obstacle;
+  co_await RecordAndAwait(site, WordsOfAdding(peer.name), add,
+                          [&](const Settings&) { return FindObstacle(site, peer, obstacle); });
+  co_return obstacle;
+}
+
+ChangeWords WordsOfAdding(const std::string& name) {
+  return {"peer " + name,
+          fmt::format("Run this again to finish, or `harbor peer remove {}` to undo it", name)};
 }
 
 Task<bool> AwaitFollowing(Site& site, Peer peer) {
+  const ChangeWords words = WordsOfAdding(peer.name);
   for (const Instant give_up = Now() + kFollowWait;; co_await Sleep(50ms)) {
-    const LogDescription own = co_await site.CallOwner(DescribeLog{LogId{}});
-    const SinkState sink = co_await ProbeSink(site.network(), peer, LogId{}, own);
+    const LogDescription own = co_await AfterRecording(words, site.CallOwner(DescribeLog{LogId{}}));
+    const SinkState sink =
+        co_await AfterRecording(words, ProbeSink(site.network(), peer, LogId{}, own));
     const Reign reign = ReignOfLog(own);
     if (reign.empty()) co_return false;
     if (reign.IsForeignTo(sink.followed)) {
@@ -141,20 +162,34 @@ Task<bool> AwaitFollowing(Site& site, Peer peer) {
 Task<> RemovePeer(Site& site, std::string name) {
   co_await site.Refresh();
   Settings known = site.settings();
-  Named(known, name);
-  co_await site.Update([&name](Settings& settings) {
+  const Peer former = Named(known, name);
+  const auto remove = [&name](Settings& settings) {
     const auto* founding = settings.role.As<roles::Founding>();
     if (founding != nullptr && std::ranges::count(founding->awaited, name) > 0) {
       Fail(Fault::kRefused, "{}. {}", WaitOf(*founding), RemedyFor(*founding));
     }
     std::erase_if(settings.peers, [&name](const Peer& peer) { return peer.name == name; });
-  });
-  co_await DescribeOwnLogs(site);
+  };
+  const ChangeWords words{"the removal of " + name,
+                          fmt::format("To undo it, run `harbor peer add {}`", name)};
+  co_await RecordAndAwait(site, words, remove,
+                          [&](const Settings&) { return AwaitKnown(site, former.addresses); });
+}
+
+Task<> SetPeerPaused(Site& site, std::string name, bool paused) {
+  const ChangeWords words{
+      fmt::format("the {} of {}", paused ? "pause" : "resumption", name),
+      fmt::format("To undo it, run `harbor peer {} {}`", paused ? "resume" : "pause", name)};
+  const auto change = [&](Settings& settings) { Named(settings, name).paused = paused; };
+  co_await RecordAndAwait(site, words, change, [&](const Settings&) { return AwaitKnown(site); });
 }
 
 Task<> ChangePeer(Site& site, std::string name, std::function<void(Peer&)> change) {
-  co_await site.Update([&](Settings& settings) { change(Named(settings, name)); });
-  co_await DescribeOwnLogs(site);
+  const ChangeWords words{"the change of " + name,
+                          "To undo it, run `harbor peer set` with the former values"};
+  co_await RecordAndAwait(
+      site, words, [&](Settings& settings) { change(Named(settings, name)); },
+      [&](const Settings&) { return AwaitKnown(site); });
 }
 
 void EndPause(Settings& settings, const std::string& name) {

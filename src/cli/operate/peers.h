@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cli/operate/site.h"
+#include "cli/operate/recorded_change.h"
 #include "mirror/messages.h"
 
 namespace harbor {
@@ -8,6 +8,7 @@ namespace harbor {
 // Checks that `peer` is another cluster of this shape that holds no other data, and starts shipping
 // to it. An empty one is seeded. Yields why it must rejoin first, or nothing. Safe to run again.
 Task<std::string> AddPeer(Site& site, Peer peer, bool force = false);
+ChangeWords WordsOfAdding(const std::string& name);
 // All of AddPeer's refusals, which change nothing. Calls the peer through `link`, and yields its
 // id. `force` lets the two meet even if that deposes the peer's primary.
 Task<ClusterId> CheckPeer(Site& site, Network& link, Peer peer, bool force);
@@ -16,6 +17,7 @@ Task<ClusterId> CheckPeer(Site& site, Network& link, Peer peer, bool force);
 Task<bool> AwaitFollowing(Site& site, Peer peer);
 // Lets go of the log that is kept for it. An unknown name is kNotFound.
 Task<> RemovePeer(Site& site, std::string name);
+Task<> SetPeerPaused(Site& site, std::string name, bool paused);
 Task<> ChangePeer(Site& site, std::string name, std::function<void(Peer&)> change);
 
 // Site::DescribeLogs. A founding cluster has no logs, and is taken for what it is about to be.

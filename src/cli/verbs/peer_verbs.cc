@@ -10,6 +10,8 @@ namespace harbor {
 namespace {
 
 constexpr Duration kSeedPollInterval = 300ms;
+// A copy whose filter is not the one asked for has an obstacle too, but is still shipped to.
+constexpr Duration kLongestObstacle = 10s;
 
 // The options that `peer add` and `peer set` share.
 struct PeerOptions {
@@ -52,24 +54,33 @@ class PeerVerb : public Verb {
   std::string name_;
 };
 
-// Follows the peer until every log has a watermark, which a log that is being seeded has not.
-Task<> WaitForSeed(Admin& admin, std::string name) {
+// Follows the peer until it has all that each log held when it was added, by a seed or by entries.
+Task<> WaitForFirstCopy(Admin& admin, std::string name) {
   Progress progress("seeding " + name);
+  uint64_t sent_before = 0;
+  Instant moved_at = Now();
   while (true) {
     std::set<LogId> mirrored;
     uint64_t sent = 0;
     std::string problem;
-    for (const LogStatus& log : co_await admin.site().HeldLogs()) {
+    const auto logs_held = co_await AfterRecording(WordsOfAdding(name), admin.site().HeldLogs());
+    if (!Awaits(admin.view().settings, name)) {
+      Fail(Fault::kUnavailable, "{} was paused or removed before its first copy was whole", name);
+    }
+    for (const LogStatus& log : logs_held) {
       const auto peer = log.peers.find(name);
       if (peer == log.peers.end()) continue;
-      if (peer->second.watermark) mirrored.insert(log.id);
-      if (!peer->second.watermark && peer->second.obstacle != Obstacle::kOther) {
+      const bool may_be_stuck = !peer->second.watermark || Now() > moved_at + kLongestObstacle;
+      if (peer->second.watermark && !peer->second.catching_up) {
+        mirrored.insert(log.id);
+      } else if (may_be_stuck && peer->second.obstacle != Obstacle::kOther) {
         Fail(Fault::kRefused, "{0} is a peer now, but {1}. Run `harbor rejoin --reseed` on {0}",
              name, peer->second.problem);
       }
       if (!peer->second.problem.empty()) problem = "; " + peer->second.problem;
       sent += peer->second.bytes_sent;
     }
+    if (std::exchange(sent_before, sent) != sent) moved_at = Now();
     const uint32_t logs = admin.view().settings.logs;
     if (mirrored.size() == logs) co_return;
     progress.Show(fmt::format("{} of {} logs, {} sent{}", mirrored.size(), logs,
@@ -144,7 +155,7 @@ class Add : public PeerVerb {
       fmt::print("Shipping to {} stays paused until `harbor peer resume`.\n", name_);
       return kExitSuccess;
     }
-    if (!no_wait_) admin.Run(WaitForSeed(admin, name_));
+    if (!no_wait_) admin.Run(WaitForFirstCopy(admin, name_));
     if (admin.Run(AwaitFollowing(admin.site(), peer))) {
       fmt::print("{} ships to {}.\n", admin.config().name(), name_);
     } else {
@@ -175,7 +186,7 @@ class SetPaused : public PeerVerb {
  public:
   int Run() override {
     Admin admin(path_);
-    admin.Run(ChangePeer(admin.site(), name_, [](Peer& peer) { peer.paused = kPaused; }));
+    admin.Run(SetPeerPaused(admin.site(), name_, kPaused));
     fmt::print("Shipping to {} {}.\n", name_, kPaused ? "is paused; its log is kept" : "goes on");
     if (kPaused) fmt::print("Until it has caught up again, it may lack confirmed replies.\n");
     return kExitSuccess;

@@ -49,6 +49,7 @@ void ChangeSettings(Settings& settings, const std::function<void(Settings&)>& ch
   HARBOR_CHECK(settings.version >= before.version && !settings.role.Is<roles::Branch>());
   HARBOR_CHECK(settings.level >= before.level);
   if (!before.TakesEntries() && settings.TakesEntries()) ++settings.demotions;
+  ReviewWhoIsAwaited(before, settings);
   if (Pack(settings) != Pack(before))
     settings.version = std::max(settings.version, before.version + 1);
 }

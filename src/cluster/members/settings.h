@@ -2,6 +2,7 @@
 
 // A cluster's own record in etcd.
 
+#include "cluster/members/awaited.h"
 #include "cluster/members/branch.h"
 #include "cluster/members/history_policy.h"
 #include "cluster/members/peer.h"
@@ -39,6 +40,7 @@ struct Settings {
   Branches branches;
   // It never falls. A cluster from 0.3.0 or earlier cannot go back, so it gets that of 0.4.0.
   FormatLevel level = FormatLevel::kCollections;
+  Added<AwaitedPeers> awaited;  // Its own word as the primary, or the latest that it has heard.
 
   // Exactly one of these holds. Ask them, and do not compare roles.
   bool TakesWrites() const { return role.Is<roles::Primary>() || role.Is<roles::Branch>(); }
@@ -70,7 +72,7 @@ struct Settings {
     use(self.version, self.id, self.name, self.code, self.logs, self.generation, shown, self.era,
         self.peers, cut_ms, self.demotions, self.followed, self.clock_steps_ms, self.primaries,
         self.kept, self.unseen, self.losses, state, self.leader, self.history, self.branches,
-        self.level);
+        self.level, self.awaited);
   }
 };
 

@@ -36,14 +36,11 @@ void Confirmation::Request(Duration timeout) {
 
 Task<Receipts> Confirmation::Await(std::span<const Keepers::Need> needs) const {
   HARBOR_CHECK(deadline_.has_value());
-  Keepers::Set held;
   Receipts receipts;
   const auto is_met = [&receipts](const Keepers::Need& need) { return receipts.Meet(need); };
   // Afterwards the goal could be another cluster's entry.
   while (!tenure_.EndedBy(log_->settings())) {
-    held |= keepers_->Holding(*log_, goal_);
-    const Keepers::Set awaited = keepers_->all() & ~keepers_->Excused(*log_, goal_);
-    receipts = {.holding = awaited & held, .late = awaited & ~held};
+    receipts = keepers_->Count(*log_, goal_);
     if (std::ranges::all_of(needs, is_met) || log_->closed() || Now() >= *deadline_) break;
     co_await log_->watermark_moved().Wait(*deadline_);
   }

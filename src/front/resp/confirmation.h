@@ -11,8 +11,8 @@
 // been promoted before the command, and a later promotion of it starts from a state that has the
 // reply's. A watermark from before the command proves neither.
 //
-// Every other peer that keeps any of those keys holds that entry too, or is paused, or is being
-// seeded and cannot be promoted without it. So the operator may promote whichever is left.
+// Every other peer that is awaited, and may keep any of those keys, holds that entry too, or is
+// being seeded and cannot be promoted without it. See cluster/members/awaited.h.
 
 #include "front/resp/keepers.h"
 #include "front/resp/node.h"
@@ -26,16 +26,7 @@ constexpr std::string_view kUnconfirmed =
 // The error for a confirming user if this log can confirm nothing, or else empty.
 std::string WhyNothingIsConfirmed(const ServedLog& log);
 
-// What the peers had said of one job when the wait for them ended. An excused peer is in neither
-// set, so a reply never rests on one that the operator has set aside.
-struct Receipts {
-  Keepers::Set holding;
-  Keepers::Set late;
-
-  bool Meet(const Keepers::Need& need) const {
-    return (need.of_all & holding).any() && (need.of_any & late).none();
-  }
-};
+using Receipts = Keepers::Receipts;
 
 // For the replies of one job.
 class Confirmation {

@@ -189,6 +189,36 @@ TEST_F(ConfirmingTest, EveryPeerThatKeepsAnyKeyUsedIsAwaited) {
   }
 }
 
+TEST_F(ConfirmingTest, APeerWhoseFilterIsNotKnownIsAwaitedForEveryKey) {
+  audit() = {.name = "audit", .filter = {{"{a}pay"}}};
+  router.log(1).knows_filters = false;
+  Caller& payer = LogIn();
+  EXPECT_EQ(AskThrough("dr", payer, "SET {a}fee 1"), "");
+  CatchUp("audit");
+  EXPECT_EQ(payer.Replies(), "+OK");
+}
+
+TEST_F(ConfirmingTest, APeerThatIsAddedWhileAWriteWaitsIsAwaited) {
+  Caller& payer = LogIn();
+  router.log(1).manual = true;
+  payer.Send("SET a 1");
+  router.settings().peers.push_back({.name = "third"});
+  router.log(1).RunNext();
+  CatchUp("dr");
+  EXPECT_EQ(payer.Replies(), "");
+  CatchUp("third");
+  EXPECT_EQ(payer.Replies(), "+OK");
+}
+
+TEST_F(ConfirmingTest, AWatermarkThatIsWithdrawnWhileAnotherPeerIsLateCountsNoLonger) {
+  audit().paused = false;
+  Caller& payer = LogIn();
+  EXPECT_EQ(AskThrough("dr", payer, "SET a 1"), "");
+  router.log(1).ForgetWatermark("dr");
+  CatchUp("audit");
+  EXPECT_EQ(payer.Replies(), "");
+}
+
 TEST_F(ConfirmingTest, TheErrorNamesALatePeerAndAPauseSetsItAside) {
   audit().paused = false;
   Caller& payer = LogIn();

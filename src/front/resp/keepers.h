@@ -7,6 +7,7 @@
 namespace harbor::resp {
 
 // A log's peers and the keys that each one's copy keeps, at one moment. Any thread may read it.
+// Confirmed replies and waits with an era both ask it who must hold a write.
 class Keepers {
  public:
   static constexpr size_t kMostPeers = 64;
@@ -16,24 +17,34 @@ class Keepers {
   // Those on which one reply depends.
   struct Need {
     Set of_all;  // They keep all its keys. One of them must confirm.
-    Set of_any;  // They keep one or more. None of them may be late.
+    Set of_any;  // They may keep one or more. None of them may be late.
+  };
+
+  // What they have said of one position. A peer that is not awaited is in neither set, so a reply
+  // never rests on one that the operator has set aside.
+  struct Receipts {
+    Set holding;
+    Set late;
+
+    bool Meet(const Need& need) const {
+      return (need.of_all & holding).any() && (need.of_any & late).none();
+    }
   };
 
   explicit Keepers(const ServedLog& log);
 
   Set all() const;
-  Set OfKey(BytesView key) const;
-  Need OfWholeLog() const { return {OfKey(""), all()}; }
-  // Those that hold the log through `position` now, and keep no fewer keys than they did.
-  Set Holding(const ServedLog& log, Position position) const;
-  // Those that are paused or removed, or whose seed cannot end before `position`.
-  Set Excused(const ServedLog& log, Position position) const;
+  Need OfKey(BytesView key) const;
+  Need OfWholeLog() const { return {OfKey("").of_all, all()}; }
+  // As of now, and counting only receipts after number `stale`.
+  Receipts Count(const ServedLog& log, Position position, uint64_t stale = 0) const;
   std::string Names(Set set) const;
 
  private:
   struct Copy {
     std::string peer;
-    Filter filter;
+    Filter filter;  // The keys that its watermark speaks for.
+    Filter widest;  // The keys that it may keep, now or after a seed.
   };
 
   std::vector<Copy> copies_;

@@ -126,7 +126,7 @@ Task<> HarborWait(Client& client, Args args, Reply& reply) {
 Task<> ReplyWatermark(Log log, LogId id, std::string peer, Position wanted, Instant deadline,
                       Reply& reply) {
   log->RequireNotOutranked();
-  const Position last = log->committed();
+  const Position last = co_await log->ConfirmLast();
   co_await AwaitLog(*log, deadline, [&] { return log->Watermark(peer).value_or(0) >= wanted; });
   log->RequireNotOutranked();
   const std::optional<Position> watermark = log->Watermark(peer);
@@ -146,9 +146,6 @@ Task<> HarborWatermark(Client& client, Args args, Reply& reply) {
   const uint16_t slot = SlotOf(args[1]);
   const LogId id = client.node.LogOf(slot);
   co_await client.pipeline.AwaitEarlier(id);
-  if (const Log leaving = client.node.router.FindLeaving(id)) {
-    if ((co_await Try(ReplyWatermark(leaving, id, peer, wanted, deadline, reply))).ok()) co_return;
-  }
   co_await client.WithLog(
       slot, [&](Log log) { return ReplyWatermark(log, id, peer, wanted, deadline, reply); });
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/base/slots.h"
+#include "front/resp/keepers.h"
 
 namespace harbor::resp {
 namespace {
@@ -14,6 +15,14 @@ constexpr Duration kHoldCheckInterval = 5ms;
 bool Covers(const ServedLog& log, const Peer& peer, Position position) {
   const std::optional<Position> watermark = log.Watermark(peer.name);
   return watermark && *watermark >= position;
+}
+
+uint64_t LastReceipt(const ServedLog& log) {
+  uint64_t last = 0;
+  for (const Peer& peer : log.settings().peers) {
+    last = std::max(last, log.LastReceiptFrom(peer.name));
+  }
+  return last;
 }
 
 bool KeepsAll(const Filter& filter) { return filter.Keeps(""); }
@@ -225,6 +234,8 @@ Task<> AwaitKeyInLog(Client& client, std::shared_ptr<ServedLog> log, KeyWait& wa
   const bool may_be_dropped =
       !era && (RecentKeys::AreNeeded(settings) || RecentKeys::AreNeeded(log->settings())) &&
       (!known_in || known_in->EndedBy(settings));
+  // A peer may have lost what it confirmed before the call.
+  const uint64_t stale = LastReceipt(*log);
   const auto lookup = std::make_shared<KeyExists>(key);
   const bool was_primary = log->settings().TakesWrites();
   const bool looks = may_be_dropped && was_primary;
@@ -245,15 +256,23 @@ Task<> AwaitKeyInLog(Client& client, std::shared_ptr<ServedLog> log, KeyWait& wa
         "on this "
         "connection, and wait again");
   }
+  const auto owes_no_receipt = [&](const Peer& peer) {
+    return Covers(*log, peer, last) && log->LastReceiptFrom(peer.name) <= stale;
+  };
+  if (std::ranges::any_of(log->settings().peers, owes_no_receipt)) log->Beat();
   co_await earlier_wait.Get();
   const auto holds = [&](const Peer& peer) {
     if (name && peer.name != *name) return false;
     const bool keeps = log->FilterAt(peer).Keeps(key);
     if (name && !keeps) Reject("ERR the filter of peer '{}' drops this key", *name);
-    return keeps && Covers(*log, peer, last);
+    return keeps && Covers(*log, peer, last) && log->LastReceiptFrom(peer.name) > stale;
   };
   wait.held = co_await AwaitLog(*log, deadline, [&] {
-    return std::ranges::any_of(client.node.view().settings.peers, holds);
+    if (name || !era) return std::ranges::any_of(client.node.view().settings.peers, holds);
+    // Any one peer may have been promoted, and so have ended the era.
+    const Keepers keepers(*log);
+    return *era == EraOf(log->settings()) &&
+           keepers.Count(*log, last, stale).Meet(keepers.OfKey(key));
   });
 }
 

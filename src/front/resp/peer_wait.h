@@ -11,8 +11,9 @@ namespace harbor::resp {
 // logs hold, once `wanted` do or at the deadline.
 Task<int64_t> AwaitPeers(Client& client, int64_t wanted, Instant deadline);
 
-// For HARBOR.WAIT: whether by the deadline the peer, or with no name any that keeps the key, holds
-// all that the key's log does. With an `era`, it is an error unless that is still the cluster's.
+// For HARBOR.WAIT: whether by the deadline the peer, or with no name any that keeps the key, says
+// anew that it holds all that the key's log does. With an `era`, it is an error unless that is
+// still the cluster's, and no name means all the peers that a confirming user would wait for.
 Task<bool> AwaitKeyAtPeer(Client& client, BytesView key, std::optional<std::string> name,
                           std::optional<BytesView> era, Instant deadline);
 

@@ -190,6 +190,42 @@ TEST_F(WaitTest, AWriteInDoubtClosesTheConnectionBeforeItsWaitIsAnswered) {
   EXPECT_TRUE(caller.session().finished());
 }
 
+TEST_F(WaitTest, NoWaitRestsOnAReceiptFromBeforeItsCall) {
+  Caller& caller = Connect();
+  const std::string era = " ERA " + EraOf(router.settings());
+  caller.Ask("SET b 1");
+  for (const std::string& rest : std::vector<std::string>{"0", "dr 0", "0" + era}) {
+    CatchUp("dr");
+    CatchUp("audit");
+    EXPECT_EQ(caller.Ask("HARBOR.WAIT b " + rest), "") << rest;
+    CatchUp("dr");
+    CatchUp("audit");
+    EXPECT_EQ(caller.Replies(), ":1") << rest;
+  }
+}
+
+TEST_F(WaitTest, AWaitWithAnEraAndNoNameNeedsEveryPeerThatIsAwaited) {
+  Caller& caller = Connect();
+  const std::string era = " ERA " + EraOf(router.settings());
+  const auto answer_by_dr_alone = [&](const std::string& wait) {
+    caller.Send("SET b 1;" + wait + era);
+    CatchUp("dr");
+    world.RunFor(100ms);
+    return caller.Replies();
+  };
+  Peer& audit = router.settings().peers[1];
+  EXPECT_EQ(answer_by_dr_alone("HARBOR.WAIT b 50"), "+OK :0");
+  EXPECT_EQ(answer_by_dr_alone("HARBOR.WAIT b dr 50"), "+OK :1");
+  audit.filter = {{"other"}};
+  EXPECT_EQ(answer_by_dr_alone("HARBOR.WAIT b 50"), "+OK :1");
+  router.log(0).knows_filters = false;
+  EXPECT_EQ(answer_by_dr_alone("HARBOR.WAIT b 50"), "+OK :0");
+  audit.paused = true;
+  EXPECT_EQ(answer_by_dr_alone("HARBOR.WAIT b 50"), "+OK :1");
+  router.settings().peers[0].paused = true;
+  EXPECT_EQ(answer_by_dr_alone("HARBOR.WAIT b 50"), "+OK :0");
+}
+
 TEST_F(WaitTest, PendingWaitsLeaveRoomForOtherClients) {
   options.node_buffer_bytes = 8 * kMiB;
   std::vector<Caller*> waiting;
@@ -201,7 +237,8 @@ TEST_F(WaitTest, PendingWaitsLeaveRoomForOtherClients) {
   Caller& other = Connect();
   other.SendBytes(Encode({"SET", "a", Bytes(kMiB, 'v')}));
   EXPECT_EQ(other.Replies(), "+OK");
-  CatchUp("dr");
+  // Those that have yet to be read need later receipts.
+  router.log(0).SetWatermark("dr", 1'000'000);
   for (Caller* caller : waiting) {
     EXPECT_EQ(caller->Replies() + " ", Times(6000, ":1 "));
   }

@@ -126,6 +126,16 @@ void ApplyTrim(DirectoryState& state, const Edit::Trim& trim, Loose& loose) {
   }
 }
 
+void ApplyPeerEvidence(DirectoryState& state, const Edit& edit) {
+  if (edit.peer_evidence) {
+    if (!state.peer_evidence) state.peer_evidence.emplace();
+    state.peer_evidence->insert_or_assign(edit.peer_evidence->first, edit.peer_evidence->second);
+  }
+  if (!state.peer_evidence) return;
+  std::erase_if(*state.peer_evidence,
+                [&](const auto& one) { return state.settings.FindPeer(one.first) == nullptr; });
+}
+
 }  // namespace
 
 std::vector<Holder> DirectoryState::Apply(const Edit& edit) {
@@ -148,6 +158,11 @@ std::vector<Holder> DirectoryState::Apply(const Edit& edit) {
   if (edit.sole_source) sole_source = *edit.sole_source;
   if (edit.leads) leads = *edit.leads;
   if (edit.suspects) suspects = *edit.suspects;
+  if (edit.peer_evidence || edit.settings) ApplyPeerEvidence(*this, edit);
+  // Probes may overtake each other.
+  if (edit.catch_up && (!catch_up || !catch_up->since.IsAfter(edit.catch_up->since))) {
+    catch_up = edit.catch_up;
+  }
   if (edit.scrubbed_through_ms) scrubbed_through_ms = *edit.scrubbed_through_ms;
   if (edit.start_after) {
     HARBOR_CHECK(SealedEnd().position == 0 && past.stretches.empty());

@@ -47,6 +47,9 @@ struct DirectoryState {
   Mishaps mishaps;  // Of a landing stream.
   // Of a branch's log: the last entry that it shares with its parent. Its own entries come after.
   std::optional<LogPoint> fork;
+  // These two keep the invariants of cluster/members/awaited.h.
+  Added<std::map<std::string, PeerEvidence>> peer_evidence;
+  Added<CatchUpGoal> catch_up;
 
   // These follow from the rest, and are not stored.
   uint64_t log_bytes = 0;  // Of the segments.
@@ -78,7 +81,8 @@ struct DirectoryState {
   HARBOR_FIELDS(settings, history, origin, seed, trimmed, segments, open, spare, files, checkpoints,
                 rewind_to, widening, committed, grant, ancestors, trimmed_for, accepted_end,
                 sole_source, scrubbed_through_ms, retired, retired, retired, retired, retired,
-                retired, retired, roll_call, leads, suspects, past, mishaps, fork);
+                retired, retired, roll_call, leads, suspects, past, mishaps, fork, peer_evidence,
+                catch_up);
 };
 
 // Whether a log with this directory, ending at `last`, has all of its seed.

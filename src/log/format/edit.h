@@ -8,6 +8,7 @@
 #include "log/format/leads.h"
 #include "log/format/origin.h"
 #include "log/format/past.h"
+#include "log/format/peer_evidence.h"
 
 namespace harbor {
 
@@ -88,10 +89,13 @@ struct Edit {
   std::optional<Pinning> pin;
   std::optional<Unpinning> unpin;
   std::optional<Fork> fork;
+  Added<std::pair<std::string, PeerEvidence>> peer_evidence;
+  Added<CatchUpGoal> catch_up;
   HARBOR_FIELDS(settings, term, roll, write_file, move_file, replace_holder, checkpoint, trim,
                 origin, start_after, seed, rewind_to, committed, grant, narrow, history, widening,
                 sole_source, scrubbed_through_ms, retired, retired, retired, retired, retired,
-                retired, retired, leads, suspects, forget, pin, unpin, fork);
+                retired, retired, leads, suspects, forget, pin, unpin, fork, peer_evidence,
+                catch_up);
 };
 
 }  // namespace harbor

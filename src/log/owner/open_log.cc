@@ -13,7 +13,9 @@ class OpenLog::Served final : public ServedLog {
     last_settings_ = open_log_->state().settings;
     last_position_ = open_log_->entries.last();
     if (open_log_->WatermarksAreOfThisEra()) last_watermarks_ = open_log_->watermarks;
-    last_filters_ = open_log_->peer_filters;
+    for (const Peer& peer : last_settings_.peers) {
+      if (const Filter* told = open_log_->FilterToldBy(peer.name)) last_filters_[peer.name] = *told;
+    }
     open_log_ = nullptr;
     watermark_moved_.Notify();
   }
@@ -78,10 +80,18 @@ class OpenLog::Served final : public ServedLog {
   }
 
   const Filter& FilterAt(const Peer& peer) const override {
-    const auto& told = closed() ? last_filters_ : open_log_->peer_filters;
-    const auto found = told.find(peer.name);
-    return found == told.end() ? peer.filter : found->second;
+    const Filter* told = FilterToldBy(peer.name);
+    return told != nullptr ? *told : peer.filter;
   }
+
+  bool KnowsFilterOf(std::string_view peer) const override { return FilterToldBy(peer) != nullptr; }
+
+  uint64_t LastReceiptFrom(std::string_view peer) const override {
+    const auto found = last_receipts_.find(peer);
+    return found == last_receipts_.end() ? 0 : found->second;
+  }
+
+  void NoteReceipt(const std::string& peer) { last_receipts_[peer] = ++receipts_; }
 
   bool Beat() override { return !closed() && open_log_->executor.Beat(); }
 
@@ -95,6 +105,12 @@ class OpenLog::Served final : public ServedLog {
   template <class T>
   static Future<T> Gone() {
     return Failed<T>(Fault::kNotOwner, "the log has moved to another node");
+  }
+
+  const Filter* FilterToldBy(std::string_view peer) const {
+    if (!closed()) return open_log_->FilterToldBy(peer);
+    const auto found = last_filters_.find(peer);
+    return found == last_filters_.end() ? nullptr : &found->second;
   }
 
   // With enough nodes, the log soon opens again or stores those keys' entries.
@@ -132,7 +148,9 @@ class OpenLog::Served final : public ServedLog {
   Settings last_settings_;
   Position last_position_ = 0;
   Watermarks last_watermarks_;
-  std::map<std::string, Filter> last_filters_;
+  std::map<std::string, Filter, std::less<>> last_filters_;
+  uint64_t receipts_ = 0;
+  std::map<std::string, uint64_t, std::less<>> last_receipts_;
   std::shared_ptr<KeyWaiters> waiters_;  // Once a client has blocked.
   Signal watermark_moved_;
 };
@@ -170,6 +188,7 @@ void OpenLog::SetWatermark(const std::string& peer, std::optional<Position> posi
     // The log is trimmed up to it.
     HARBOR_CHECK(*position <= entries.last());
     watermarks[peer] = *position;
+    served_->NoteReceipt(peer);
     // A primary's entry reaches a peer only once it is committed.
     if (state().settings.TakesWrites() && !context.unsure.has_keys()) {
       context.unsure.NoteStored(*position);
@@ -192,7 +211,28 @@ void OpenLog::WithdrawWatermark(const std::string& peer) {
 }
 
 Position OpenLog::LastConfirmedBy(std::string_view peer) const {
-  return WatermarkOf(watermarks, peer).value_or(WatermarkOf(withdrawn_, peer).value_or(0));
+  const PeerEvidence* evidence = EvidenceOf(peer);
+  const auto [stored, term] = evidence != nullptr ? evidence->once_confirmed : LogPoint{};
+  // This log may have gone back since.
+  const bool stands = stored <= entries.last() && state().history.Has(stored, term);
+  return WatermarkOf(watermarks, peer)
+      .value_or(WatermarkOf(withdrawn_, peer).value_or(stands ? stored : 0));
+}
+
+const PeerEvidence* OpenLog::EvidenceOf(std::string_view peer) const {
+  const Peer* entry = state().settings.FindPeer(peer);
+  if (entry == nullptr || !state().peer_evidence) return nullptr;
+  const auto found = state().peer_evidence->find(entry->name);
+  if (found == state().peer_evidence->end()) return nullptr;
+  const PeerEvidence& evidence = found->second;
+  return evidence.peer == entry->id && evidence.era == state().settings.era ? &evidence : nullptr;
+}
+
+const Filter* OpenLog::FilterToldBy(std::string_view peer) const {
+  const auto found = peer_filters.find(peer);
+  if (found != peer_filters.end() && WatermarksAreOfThisEra()) return &found->second;
+  const PeerEvidence* evidence = EvidenceOf(peer);
+  return evidence != nullptr ? &evidence->filter : nullptr;
 }
 
 bool OpenLog::WatermarksAreOfThisEra() const { return watermarks_era_ == state().settings.era; }
@@ -201,6 +241,7 @@ void OpenLog::ForgetWatermarks() {
   watermarks.clear();
   withdrawn_.clear();
   seed_reaches_.clear();
+  peer_filters.clear();
   watermarks_era_ = state().settings.era;
   served_->watermark_moved().Notify();
 }

@@ -25,8 +25,12 @@ class OpenLog : public LogStore {
   void SetSeedReach(const std::string& peer, Position position);
   // For a peer that may no longer have what it confirmed.
   void WithdrawWatermark(const std::string& peer);
-  // The peer's watermark, or the one that was withdrawn, which tells it how much it has lost.
+  // The peer's watermark, or one that was withdrawn or stored, which tells it how much it has lost.
   Position LastConfirmedBy(std::string_view peer) const;
+  // Null unless the directory has some that is of this era, and of the cluster with that name now.
+  const PeerEvidence* EvidenceOf(std::string_view peer) const;
+  // As it last told this owner or an earlier one. Null if that is not known.
+  const Filter* FilterToldBy(std::string_view peer) const;
   // False from a promotion until ForgetWatermarks. Clients see none meanwhile.
   bool WatermarksAreOfThisEra() const;
   // No answer that a peer gave before this may set a watermark afterwards.
@@ -50,7 +54,7 @@ class OpenLog : public LogStore {
   LogEntries entries;
   Mutex turn;  // Held by whoever is adding to the log, or changing who may.
   Watermarks watermarks;
-  std::map<std::string, Filter> peer_filters;  // Of each peer's copy, as it last told them.
+  std::map<std::string, Filter, std::less<>> peer_filters;  // As told to this owner.
   Applier applier;
   LandedEntries landed;
   Executor executor;

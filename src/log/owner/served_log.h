@@ -49,6 +49,10 @@ class ServedLog {
   virtual Position SeedReach(std::string_view /*peer*/) const { return 0; }
   // The keys that the peer's watermark speaks for. Its copy may be narrower than the settings ask.
   virtual const Filter& FilterAt(const Peer& peer) const = 0;
+  // False if the peer has told no owner its filter, so that FilterAt is only what the settings ask.
+  virtual bool KnowsFilterOf(std::string_view peer) const = 0;
+  // Receipts are numbered as they come, from all peers together. 0 for none.
+  virtual uint64_t LastReceiptFrom(std::string_view peer) const = 0;
   // Has an entry committed soon, even if nothing is written. False if the log takes no writes.
   virtual bool Beat() = 0;
   virtual const Settings& settings() const = 0;
@@ -64,8 +68,6 @@ class LogRouter {
 
   // Null unless this node serves the log now.
   virtual std::shared_ptr<ServedLog> Find(LogId log) = 0;
-  // A log that is being handed over, and may take no more jobs. Its watermarks still move.
-  virtual std::shared_ptr<ServedLog> FindLeaving(LogId /*log*/) { return nullptr; }
   virtual const View& view() const = 0;
   virtual NodeId self() const = 0;
   // The date by which keys expire.

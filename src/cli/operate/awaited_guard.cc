@@ -1,0 +1,102 @@
+#include "cli/operate/awaited_guard.h"
+
+#include <algorithm>
+
+#include "core/runtime/promise.h"
+
+namespace harbor {
+namespace {
+
+// One may be cut off from the other sites, or dead and not yet marked.
+constexpr size_t kNodesAsked = 3;
+constexpr CallOptions kSpreadCall{.timeout = SwapWord::kPatience + 250ms};
+
+// `promote` has other checks for a log that is empty or half seeded.
+bool IsFilled(const LogDescription& log) { return log.whole && log.end.position > 0; }
+
+bool HasReachedGoal(const LogDescription& log) {
+  const auto [position, term] = log.catch_up->end;
+  const bool is_long_past = log.history.At(position) == nullptr;
+  return log.end.position >= position && (is_long_past || log.history.Has(position, term));
+}
+
+std::string NotCaughtUp() {
+  return "it has not caught up since it was added, resumed or given a new primary";
+}
+
+std::string WhyMayLack(const Settings& own, const Word& word, const LogDescription& log) {
+  const auto is_past = [&](const Ruling& ruling) { return own.followed.Supersedes(ruling.reign); };
+  const bool has_goal = log.catch_up && !is_past(log.catch_up->since);
+  if (has_goal && !HasReachedGoal(log)) return NotCaughtUp();
+  // A goal comes only from a primary that awaits this cluster, and may overtake its word.
+  if (!word || (has_goal && log.catch_up->since.IsAfter(word->ruled))) return "";
+  if (word->primary == own.name) return "";
+  if (is_past(word->ruled)) return "its latest primary has not been heard to wait for it";
+  const AwaitedPeers::Entry* entry = word->Find(own.name, own.id);
+  if (entry == nullptr) {
+    return fmt::format("it was no peer of {}: it was removed, or was fed only by a standby",
+                       word->primary);
+  }
+  if (!entry->since) return fmt::format("{} had paused it", word->primary);
+  const bool is_met =
+      entry->since->version == 0 || (has_goal && log.catch_up->since == entry->since);
+  return is_met ? "" : NotCaughtUp();
+}
+
+Task<std::string> Inquire(Site& site, std::vector<LogDescription> logs) {
+  std::map<std::string, std::vector<Address>> sources;
+  for (const LogDescription& log : logs) {
+    sources.try_emplace(log.origin.name, log.origin.addresses);
+  }
+  std::vector<std::vector<Address>> others;
+  others.reserve(sources.size());
+  for (auto& [name, addresses] : sources) {
+    others.push_back(std::move(addresses));
+  }
+  const Word word = co_await SpreadWordFrom(site, std::move(others));
+  const std::string why = WhyMayLackConfirmed(site.settings(), word, logs);
+  co_return why.empty() ? ""
+                        : fmt::format("{} may lack confirmed writes, since {}", site.name(), why);
+}
+
+}  // namespace
+
+Task<Word> SpreadWordFrom(Site& site, std::vector<std::vector<Address>> others) {
+  Word latest = site.settings().awaited;
+  const SpreadWord request{std::move(others), site.settings().version};
+  Gather<Word> answers;
+  for (const auto& [id, member] : site.view().members) {
+    if (!member.Alive() || answers.pending() == kNodesAsked) continue;
+    answers.Add(0, site.network().Call(CalleeFor(site.view(), member), request, kSpreadCall));
+  }
+  while (auto answer = co_await answers.Next()) {
+    if (answer->result.ok()) KeepLater(latest, std::move(*answer->result));
+  }
+  co_return latest;
+}
+
+std::string WhyMayLackConfirmed(const Settings& own, const Word& word,
+                                std::span<const LogDescription> logs) {
+  for (const LogDescription& log : logs) {
+    std::string why = IsFilled(log) ? WhyMayLack(own, word, log) : "";
+    if (!why.empty()) return why;
+  }
+  return "";
+}
+
+AwaitedGuard::AwaitedGuard(Site& site, std::vector<LogDescription> logs, bool force) {
+  if (force) {
+    reason_.Set(std::string());
+  } else {
+    reason_ = Start(scope_, Inquire(site, std::move(logs)));
+  }
+}
+
+Task<> AwaitedGuard::RefuseUnlessAwaited() const {
+  const std::string reason = co_await Look();
+  if (reason.empty()) co_return;
+  Fail(Fault::kRefused,
+       "{}. Promote a standby that the primary waited for. If none is left, add --force", reason);
+}
+
+}  // namespace harbor

@@ -1,0 +1,21 @@
+#pragma once
+
+// How a standby's log learns what it must hold before it has every confirmed write.
+
+#include "log/owner/open_log.h"
+#include "mirror/messages.h"
+
+namespace harbor {
+
+// For a source whose log had reached `end` with the peer's present entry bound. Empty unless it is
+// a primary that awaits the peer.
+Added<CatchUpGoal> GoalFor(const OpenLog& open_log, const Peer& peer, Position end);
+
+// Whether a sink that ends at `last` has yet to store the goal. The first of a ruling stands, so
+// that a log which only lags is not taken for one that has yet to catch up.
+bool IsNewGoal(const Added<CatchUpGoal>& goal, const Added<CatchUpGoal>& stored, Position last);
+
+// Whether a sink must store the goal of a probe before it answers.
+bool NeedsGoal(const OpenLog& open_log, const Added<CatchUpGoal>& goal);
+
+}  // namespace harbor

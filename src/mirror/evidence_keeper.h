@@ -1,0 +1,27 @@
+#pragma once
+
+#include "log/owner/open_log.h"
+
+namespace harbor {
+
+// Stores what a log's owner has heard from one peer, for its heirs. See PeerEvidence.
+//
+// What is stored never shows a narrower filter or a higher position than the peer's last answer
+// did, by the time that anything is shipped on that answer.
+class EvidenceKeeper {
+ public:
+  EvidenceKeeper(OpenLog& open_log, const Peer& peer) : open_log_(open_log), peer_(peer) {}
+
+  // The peer has said that it keeps `filter`, and holds the log through `held` and no further.
+  Task<> NoteAnswer(Filter filter, Position held);
+  // Stores the watermark, if that has risen. For when the peer falls silent, or the log is to move.
+  Task<> StoreWatermark();
+
+ private:
+  Task<> Store(Filter filter, Position confirmed);
+
+  OpenLog& open_log_;
+  const Peer& peer_;
+};
+
+}  // namespace harbor
