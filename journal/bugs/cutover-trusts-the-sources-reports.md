@@ -7,10 +7,8 @@
 **Cause** After its one comparison, the import relied on `CLIENT TRACKING` alone.
 
 **Fix** The closed source must have just as many keys as the notes, counted apart for those with a deadline. A count misses a changed value, so each known gap is also shut.
-A user who would not hear of all keys is refused. Statistics that fall start a new scan. Any `BITFIELD` since the last comparison causes another before the pause, and one within it if that fits.
-
-**Still open** In a source too large to compare within the pause, an overflowing `BITFIELD` may pad an existing string with zeros after that last comparison has read it. Redis does not send that padding to its own replicas either. Refusing would bar every source that uses the command.
+A user who would not hear of all keys is refused. Statistics that fall start a new scan. Any `BITFIELD` since the last comparison causes another before the pause, and one within it. If that cannot fit, the cutover is refused.
 
 **Test** `test_a_count_shows_a_key_whose_report_is_lost`, `test_strings_that_changed_unreported_are_carried`, `test_a_swap_is_seen_though_the_statistics_are_reset`, `test_a_user_who_would_not_hear_of_all_keys_cannot_follow`.
 
-**Cost** A source that uses `BITFIELD` is compared once more. A reset of statistics costs a scan.
+**Cost** A source that uses `BITFIELD` is compared again, and a large one must stop using it or allow a longer pause. Harbor lacks that command anyway. A reset of statistics costs a scan.

@@ -6,9 +6,9 @@
 
 **Cause** Eight readers each had up to 32 MiB of replies waiting, which Redis counts against its limits. An evicted key looked like a deleted one.
 
-**Fix** The readers share a quarter of the source's free memory, start small, and halve their rounds after a dropped connection. If the source has a limit, strings are reckoned at their worst and read in pieces, and a collection's size is asked first.
+**Fix** The readers share a quarter of the source's free memory, start small, and halve their rounds after a dropped connection. If the source has a limit, strings are reckoned at their worst and read in pieces, and a collection's size and length are asked first.
 Before a copy is deleted, its server must show that it has evicted nothing. The notes carry that across runs. `--allow-evictions` is the consent that a cache needs.
 
 **Test** `test_import_sources.py`.
 
-**Cost** With a limit, one more command for each collection, and smaller rounds as the source fills. The size of a collection of over 512 elements is an estimate, and one element cannot be split. If that causes an eviction, the import fails and says so.
+**Cost** With a limit, one more command for each collection, and smaller rounds as the source fills. The size of a collection's next elements is an estimate, and one element cannot be split. If that causes an eviction, the import fails and says so.

@@ -6,8 +6,9 @@ import signal
 import pytest
 
 from harness import ClusterClient, Connection, ReplyError, wait_until
-from harness.imports import CLOSING
-from harness.sources import Relay, Tripwire, call, fill
+from harness.failovers import Watched
+from harness.imports import CLOSING, NEW_SCAN
+from harness.sources import Relay, Tripwire, call, fill, info
 
 CUTOVER = ["--cutover", "--pause", "60s"]
 OVERFLOW = ["OVERFLOW", "FAIL", "INCRBY", "u8", "#9", -1]
@@ -31,6 +32,20 @@ def test_strings_that_changed_unreported_are_carried(target, servers, end):
         call(source, "BITFIELD", key, *OVERFLOW)
     target.end(end)
     target.assert_same_as(source)
+
+
+def test_no_cutover_is_made_if_unreported_changes_cannot_be_ruled_out(target, servers):
+    source = servers.start("redis")
+    call(source, "DEBUG", "POPULATE", 5000)
+
+    def overflow(data):
+        if NEW_SCAN in data:
+            call(source, "BITFIELD", "key:1", *OVERFLOW)
+        return data
+
+    with Relay(source, overflow) as relay:
+        assert "BITFIELD" in target.run(relay.address, "--cutover", "--pause=1ms", expect=1)
+    assert not is_closed(source)
 
 
 @pytest.mark.parametrize("command", [("SET", "secret", 1), ("SET", "secret", 1, "EX", 9000),
@@ -95,6 +110,21 @@ def test_a_primary_whose_replica_has_taken_over_is_not_closed(target, servers):
     call(old, "REPLICAOF", *new.split(":"))
     target.end(signal.SIGUSR1)
     assert target.client.call("GET", "payment") == b"1" and is_closed(new)
+
+
+@pytest.mark.parametrize("has_password", [False, True])
+def test_sentinel_tells_of_a_failover_from_before_the_import(target, servers, has_password):
+    source = Watched(servers)
+    source.prepare()
+    # Sentinel cannot demote it now, as if that were still to come.
+    call(source.leader, "ACL", "SETUSER", "default", "-slaveof", "-replicaof")
+    source.promote()
+    if has_password:
+        call(source.sentinel, "ACL", "SETUSER", "default", ">secret")
+    wait_until(lambda: len(call(source.leader, "CLIENT", "LIST", "TYPE", "pubsub")) > 0)
+    target.launch(source.leader, *CUTOVER)
+    target.wait_for("Sentinel does not take")
+    assert not is_closed(source.leader)
 
 
 def test_a_replica_that_has_died_holds_up_no_cutover(target, servers):
@@ -181,3 +211,13 @@ def test_following_outlasts_a_source_that_is_busy_or_has_too_many_clients(target
         client.call("CONFIG", "SET", "maxclients", 500)
     target.end(signal.SIGUSR1)
     assert [target.client.call("GET", key) for key in ("payment", "refund")] == [b"1", b"1"]
+
+
+def test_a_source_that_cannot_save_its_data_is_followed(target, servers):
+    source = servers.start("redis", "--save", "9000 1")
+    fill(ClusterClient([source]))
+    shutil.rmtree(call(source, "CONFIG", "GET", "dir")[1])
+    call(source, "BGSAVE")
+    wait_until(lambda: info(source, "rdb_last_bgsave_status") == "err")
+    target.run(source, *CUTOVER)
+    target.assert_same_as(source)

@@ -16,6 +16,8 @@ SHAPES = {
     "long strings": "for i = 1, 3 do redis.call('SETRANGE', i, 10 * 2^20, i) end",
     "hashes": "for i = 1, 600 do redis.call('HSET', i % 200, i, string.rep('x', 50000)) end",
     "lists": "for i = 1, 64 do redis.call('RPUSH', i % 4, string.rep('x', 400000)) end",
+    "growing messages": "for i = 1, 3000 do redis.call('XADD', 'events', '*', 'body', "
+                        "string.rep('x', i > 2900 and 300000 or 9)) end",
 }
 
 

@@ -22,6 +22,7 @@ class Cutover {
     try {
       if (!CloseAndProve()) {
         Reopen();
+        console_.say("The pause ran out before both sides were shown to be the same.");
         return false;
       }
       session_.Succeed();
@@ -46,7 +47,7 @@ class Cutover {
     }
     if (!gate_.is_closed()) return false;
     if (!session_.CountsAgree()) session_.FailForCounts();
-    session_.CompareIfUnreported(pause_ / 4);
+    session_.CompareIfUnreported(pause_ / 2);
     session_.RequireNoSuccessor();
     return gate_.KeepClosed();
   }
@@ -107,6 +108,7 @@ void CutOver(Session& session, Duration pause, int& pauses_left, const ImportCon
     if (console.wants_stop()) FailStopped();
     const Instant start = load::Now();
     session.CatchUp();
+    session.CompareIfUnreported(pause / 2);
     session.RequireNoSuccessor();
     const Duration took = load::Now() - start;
     console.show_progress(fmt::format("catching up, {} behind", TimeSince(start)));

@@ -36,6 +36,13 @@ Bytes ScoreOf(const Reply& reply) {
   return EncodeScore(score);
 }
 
+BytesView CommandToCount(KeyType type) {
+  using enum KeyType;
+  static const std::map<KeyType, BytesView> kCommands = {
+      {kHash, "HLEN"}, {kList, "LLEN"}, {kSet, "SCARD"}, {kSortedSet, "ZCARD"}, {kStream, "XLEN"}};
+  return kCommands.at(type);
+}
+
 // In an array of names and values.
 const Reply* Find(const Reply& pairs, BytesView name) {
   for (size_t i = 0; i < pairs.items.size(); i += 2) {
@@ -80,6 +87,7 @@ size_t KeyPager::ExpectedBytes() const {
     case Step::kType:
     case Step::kLength:
     case Step::kSize:
+    case Step::kCount:
     case Step::kDeadline:
       return least;
     case Step::kShortString:
@@ -124,6 +132,8 @@ Question KeyPager::Next() const {
     }
     case Step::kSize:
       return {slot_, {"MEMORY", "USAGE", key(), "SAMPLES", "512"}};
+    case Step::kCount:
+      return {slot_, {CommandToCount(part_.type), key()}};
     case Step::kElements:
       return NextElements();
     case Step::kElementDeadlines: {
@@ -170,6 +180,11 @@ void KeyPager::HearNext(Reply reply) {
   if (step_ == Step::kDeadline) return HearDeadline(reply.AsInteger());
   if (step_ == Step::kStreamState) return HearStreamState(reply);
   if (part_.type == KeyType::kString) return HearString(std::move(reply));
+  if (step_ == Step::kCount) {
+    paging_->all_elements = reply.AsInteger();
+    step_ = Step::kElements;
+    return;
+  }
   if (step_ == Step::kElementDeadlines) {
     const auto expires = [](const Reply& date) { return date.AsInteger() >= 0; };
     if (std::ranges::any_of(reply.items, expires)) {
@@ -188,10 +203,17 @@ void KeyPager::HearNext(Reply reply) {
   } else {
     HearScan(reply);
   }
-  // Nothing tells the size of elements beforehand, so pages start small.
-  const size_t bytes = held_bytes_ - held_before;
-  const size_t bytes_each = bytes / paging_->count + 1;
-  paging_->unread_bytes -= std::min(paging_->unread_bytes, bytes);
+  ChooseNextPage(held_bytes_ - held_before);
+}
+
+// Nothing tells the size of the next elements, so pages start small. They are taken to be like the
+// last, or like the average of the rest if that is larger.
+void KeyPager::ChooseNextPage(size_t last_bytes) {
+  paging_->unread_bytes -= std::min(paging_->unread_bytes, last_bytes);
+  const bool knows_rest = paging_->all_elements > paging_->elements;
+  const size_t average =
+      knows_rest ? paging_->unread_bytes / (paging_->all_elements - paging_->elements) : 0;
+  const size_t bytes_each = std::max(last_bytes / paging_->count, average) + 1;
   paging_->count = std::min({8 * paging_->count, PageBytes() / bytes_each + 1, kMostPageElements});
   next_bytes_ = bytes_each * paging_->count;
 }
@@ -233,8 +255,10 @@ KeyPager::Step KeyPager::FirstStepOfCollection() const {
 void KeyPager::HearSize(const Reply& reply) {
   const size_t page_bytes = PageBytes();
   paging_->unread_bytes = reply.IsError() ? page_bytes : std::max<int64_t>(reply.integer, 0);
-  if (paging_->unread_bytes >= page_bytes) paging_->count = 1;
   step_ = FirstStepOfCollection();
+  if (paging_->unread_bytes < page_bytes || step_ != Step::kElements) return;
+  paging_->count = 1;
+  step_ = Step::kCount;
 }
 
 void KeyPager::HearString(Reply reply) {

@@ -44,6 +44,7 @@ class KeyPager {
     kLength,
     kLongString,
     kSize,
+    kCount,
     kElements,
     kElementDeadlines,
     kStreamState,
@@ -58,7 +59,8 @@ class KeyPager {
     Bytes cursor = "0";
     size_t count = 16;  // To ask for.
     uint64_t elements = 0;
-    size_t unread_bytes = 0;  // If the source was asked. They may all be in the next element.
+    uint64_t all_elements = 0;          // If the source was asked.
+    size_t unread_bytes = 0;            // Likewise. They may all be in the next element.
     std::unordered_set<NameHash> seen;  // A scan may repeat names.
     load::Command names;                // Of the last page, if they can have deadlines.
     MessageId from;
@@ -80,6 +82,7 @@ class KeyPager {
   void HearString(load::Reply reply);
   void HearLongString(load::Reply reply);
   void ChooseNextPiece();
+  void ChooseNextPage(size_t last_bytes);
   void HearScan(const load::Reply& reply);
   void HearRange(const load::Reply& reply);
   void HearStreamState(const load::Reply& reply);

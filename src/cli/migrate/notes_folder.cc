@@ -67,9 +67,9 @@ std::optional<Bytes> FindSharedKey(Source& source, Target& target) {
 }
 
 void RequireFirstRun(const NotesPlace& place, const fs::path& own,
-                     const std::optional<Folder>& unfinished, Source& source, Target& target) {
+                     const std::optional<Folder>& suspect, Source& source, Target& target) {
   const bool may_be_at_another_site = target.was_promoted() && !place.was_named;
-  if (!unfinished && !may_be_at_another_site) return;
+  if (!suspect && !may_be_at_another_site) return;
   bool is_empty = true;
   target.ListKeys([&](const std::vector<Bytes>& keys) { return is_empty = keys.empty(); });
   const std::optional<Bytes> key = is_empty ? std::nullopt : FindSharedKey(source, target);
@@ -78,9 +78,9 @@ void RequireFirstRun(const NotesPlace& place, const fs::path& own,
        "this cluster already has keys of the source, such as {}, and no notes of them were found. "
        "{}. Otherwise name a new folder with --notes",
        Quoted(*key),
-       unfinished
-           ? fmt::format("If the unfinished import from {} read the same data, rename {} to {}",
-                         unfinished->address, unfinished->path.string(), own.filename().string())
+       suspect
+           ? fmt::format("If the import from {} read the same data, rename {} to {}",
+                         suspect->address, suspect->path.string(), own.filename().string())
            : "If an import into a former primary wrote them, name its NAME-imports with --notes");
 }
 
@@ -90,21 +90,24 @@ std::unique_ptr<Notes> OpenNotes(const NotesPlace& place, Source& source, Target
   Lineage lineage = source.lineage();
   lineage.names.insert(place.address);
   std::vector<fs::path> ours;
-  std::optional<Folder> unfinished;
+  std::optional<Folder> suspect;
   for (const Folder& folder : ListFolders(place, target)) {
     const Notes::Summary summary = Notes::Peek(folder.path);
+    const bool is_of_a_member = HasServerAt(source, folder.address);
     // 0.4.0 noted only the address, which may be another source's by the time that a move is over.
-    const bool is_of_a_member = summary.lineage.names.empty() && !summary.has_finished &&
-                                HasServerAt(source, folder.address);
-    if (folder.address == place.address || lineage.Continues(summary.lineage) || is_of_a_member) {
+    const bool is_ours_from_0_4 =
+        summary.lineage.names.empty() && !summary.has_finished && is_of_a_member;
+    // Two sites of a Harbor show no id that they share.
+    const bool may_be_its_peer = source.is_harbor() && summary.lineage.histories.empty();
+    if (folder.address == place.address || lineage.Continues(summary.lineage) || is_ours_from_0_4) {
       ours.push_back(folder.path);
-    } else if (!summary.has_finished && !unfinished) {
-      unfinished = folder;
+    } else if (!suspect && (!summary.has_finished || is_of_a_member || may_be_its_peer)) {
+      suspect = folder;
     }
   }
   if (ours.empty()) {
     ours.push_back(place.parent / (place.address + Suffix(place, target.founder())));
-    RequireFirstRun(place, ours[0], unfinished, source, target);
+    RequireFirstRun(place, ours[0], suspect, source, target);
     fs::create_directories(ours[0]);
     fs::permissions(ours[0], fs::perms::owner_all);
   }

@@ -16,7 +16,8 @@ void Sentinels::Discover(const std::string& server) {
   load::Client client(source_);
   const load::Reply counted = client.Call(server, {"PUBSUB", "NUMSUB", kChannel}, kSourcePatience);
   const size_t count = counted.IsError() ? 0 : counted.At(1).AsInteger();
-  if (count <= questions_.size()) return;
+  announced_.clear();
+  if (count == 0 || (count <= questions_.size() && Ask())) return;
   Bytes subscribe;
   load::AppendCommand(subscribe, {"SUBSCRIBE", kChannel});
   const auto heard = client.Send(server, subscribe, 1 + count, kAnnouncementPatience);
@@ -24,7 +25,9 @@ void Sentinels::Discover(const std::string& server) {
     if (reply.IsError()) return;
     std::vector<std::string> words;
     boost::split(words, reply.At(2).text, [](char letter) { return letter == ','; });
-    if (words.size() == 8) questions_[words[0] + ":" + words[1]] = {"SENTINEL", "MASTER", words[4]};
+    if (words.size() != 8) continue;
+    announced_ = words[5] + ":" + words[6];
+    questions_[words[0] + ":" + words[1]] = {"SENTINEL", "MASTER", words[4]};
   }
 }
 

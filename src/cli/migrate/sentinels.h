@@ -20,11 +20,14 @@ class Sentinels {
   void Discover(const std::string& server);
   // Whom those with the latest news take for the primary. Nothing if none answers.
   std::optional<Verdict> Ask();
+  // The primary's address in the last announcement, or empty. This needs no answer from them.
+  const std::string& announced() const { return announced_; }
   void ForgetSilence() { sentinels_.ForgetSilence(); }
 
  private:
   const load::Credentials source_;
   Bystanders sentinels_;
+  std::string announced_;
   std::map<std::string, load::Command> questions_;  // By address.
 };
 

@@ -133,7 +133,15 @@ void Session::CopyAgain(const std::vector<Bytes>& keys) {
 
 void Session::CompareIfUnreported(Duration most) {
   const auto [bitfields_before, took] = last_comparison_;
-  if (source().CallsOf("bitfield") > bitfields_before && took <= most) Pass(Occasion::kComparison);
+  if (source().CallsOf("bitfield") == bitfields_before) return;
+  if (took > most) {
+    Fail(Fault::kRefused,
+         "the source's clients keep using BITFIELD, which can change a key unreported, and "
+         "comparing all "
+         "keys takes {}. Stop those clients, or allow three times that with --pause",
+         SpanText(took / 1ms));
+  }
+  Pass(Occasion::kComparison);
 }
 
 void Session::FailForCounts() const {

@@ -29,7 +29,7 @@ class Session {
   std::vector<Bytes> CopyChanges(Resting resting = Resting::kCopy);
   void CopyAgain(const std::vector<Bytes>& keys);
   // A BITFIELD that overflows may lengthen a string unreported. If the source has run any since the
-  // last comparison, this makes another, unless that would take longer than `most`.
+  // last comparison, this makes another. Throws kRefused if that would take longer than `most`.
   void CompareIfUnreported(Duration most = Duration::max());
   void RequireNoSuccessor() { succession_.RequireNoSuccessor(context_.source); }
   // Whether the source had just as many keys as the import knows of, at the last CatchUp.

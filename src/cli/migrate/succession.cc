@@ -55,12 +55,20 @@ void Succession::Hear(const Source& source, const std::string& address,
   replica.has_followed |= replica.follows;
 }
 
-void Succession::RequireNoSuccessor(const Source& source) {
+void Succession::RequireConsentOfSentinels(const std::string& shard, const ServerInfo& info) {
+  const std::string& announced = sentinels_.announced();
   if (const auto verdict = sentinels_.Ask()) {
-    const auto& [shard, info] = *source.infos().begin();
     if (verdict->is_failing_over || !verdict->run_ids.contains(info.Text("run_id")))
       Fail(Fault::kUnavailable, "Sentinel does not take {} for the primary", shard);
+  } else if (!announced.empty() && announced != shard && info.ReplicaLines().empty()) {
+    // With a replica, those are taken for two addresses of one server.
+    Fail(Fault::kUnavailable, "Sentinel does not take {} for the primary, but {}", shard,
+         announced);
   }
+}
+
+void Succession::RequireNoSuccessor(const Source& source) {
+  RequireConsentOfSentinels(source.shards()[0], source.infos().at(source.shards()[0]));
   std::map<std::string, load::Command> questions;
   for (const auto& [address, replica] : replicas_) {
     questions[address] = WhoAreYou();

@@ -34,8 +34,8 @@ class Succession {
     bool has_followed = false;    // So its address is right from here too.
   };
 
+  void RequireConsentOfSentinels(const std::string& shard, const ServerInfo& info);
   void Hear(const Source& source, const std::string& address, Result<load::Reply>& reply);
-  std::vector<std::string> ReplicasThat(bool follow) const;
   // Yields the address and INFO of that server, or of its primary if it is a replica.
   std::pair<std::string, ServerInfo> PrimaryOf(std::string address) const;
 

@@ -125,6 +125,8 @@ def wait_replicating(replica, of):
     wait_until(lambda: info(replica, "master_link_status") == "up"
                and info(replica, "master_replid") == info(of, "master_replid")
                and "online" in (info(of, "slave0") or ""), f"{replica} to follow {of}")
+    offset = int(info(of, "master_repl_offset"))
+    wait_until(lambda: int(info(replica, "master_repl_offset")) >= offset, f"{replica} to catch up")
 
 
 def make_replica(server, of):
