@@ -1,5 +1,6 @@
 #include "node/backup_requests.h"
 
+#include "log/format/held_keys.h"
 #include "log/format/past_states.h"
 #include "log/owner/past_entries.h"
 #include "mirror/following.h"
@@ -34,7 +35,11 @@ void RequireFollowsOn(const OpenLog& open_log, LogPoint point, const Filter& fil
   const Position last = open_log.entries.last();
   if (last == 0 || !open_log.whole()) Fail(Fault::kRefused, "it is being seeded");
   if (point.position == 0) return;
-  if (state.origin.filter != filter) Fail(Fault::kNotFound, "its filter has changed");
+  // A filtered copy that has been promoted has no filter, but lacks the other keys' past.
+  const std::optional<Filter> held = KeysHeldAt(point.position, state.origin, state.widening);
+  if (state.origin.filter != filter || !held || !held->Covers(filter)) {
+    Fail(Fault::kNotFound, "its filter has changed");
+  }
   if (!state.history.Has(std::min(point.position, last), point.term)) {
     Fail(Fault::kNotFound, "it lacks entries that the backup has");
   }

@@ -21,7 +21,7 @@ class Backups : public Pasts {
  public:
   explicit Backups(Plan plan = WithNewSite(), uint64_t seed = 1) : Pasts(std::move(plan), seed) {
     verbs.SetFarApart();
-    fresh().etcd().on_commit = std::bind_front(&Backups::ForkOnceRestored, this);
+    fresh().etcd().on_commit = std::bind_front(&Backups::ForkOnceChosen, this);
   }
 
   Site& fresh() { return site("new"); }
@@ -99,15 +99,22 @@ class Backups : public Pasts {
   Scope commands;
 
  private:
-  void ForkOnceRestored(const MetaStore::Transaction& transaction) {
+  void ForkOnceChosen(const MetaStore::Transaction& transaction) {
     for (const auto& [key, value] : transaction.put) {
-      if (!key.ends_with("restore/reached") || std::exchange(has_forked_, true)) continue;
+      if (key.starts_with("harbor/restore/")) points_[key] = UnpackMeta<RestorePoint>(value);
+      if (key != SettingsKey()) continue;
+      const auto settings = UnpackMeta<Settings>(value);
+      const auto* restoring = settings.role.As<roles::Restoring>();
+      if (restoring == nullptr || std::exchange(has_forked_, true)) continue;
+      const RestorePoint& point =
+          points_.at(fmt::format("harbor/restore/{:016x}", restoring->plan));
       for (const LogId log : logs()) {
-        fresh().ledger(log).Fork({}, UnpackMeta<RestorePoint>(value).logs[Raw(log)].end.position);
+        fresh().ledger(log).Fork({}, point.logs[Raw(log)].end.position);
       }
     }
   }
 
+  std::map<std::string, RestorePoint> points_;
   bool has_forked_ = false;
 };
 

@@ -20,18 +20,30 @@ constexpr int kMostPasses = 3;
 class Agent {
  public:
   // The site's view must have been read.
-  Agent(Site& site, ObjectStore& store, const BackupOptions& options, Transfer& progress)
+  Agent(Site& site, ObjectStore& store, uint64_t hold, const BackupOptions& options,
+        Transfer& progress)
       : logs_(RangeAmong(options.logs, site.settings().logs)),
         has_all_logs_(logs_.size() == site.settings().logs),
         every_(options.every.value_or(std::max<Duration>(10s, 10s * site.settings().logs / 128))),
         new_base_after_(options.new_base_after),
         progress_(progress),
         writer_(store, {site.name(), site.settings().founder(), site.settings().logs}, logs_),
-        copier_(site, writer_, Crc32c(store.url()), options.bytes_per_second, progress) {}
+        copier_(site, writer_, hold, options.bytes_per_second, progress) {}
 
   Task<> Open() { return writer_.SaveAndLook(); }
   Task<> RunOnce() { return FirstOf(CopyAll(), KeepSaving()); }
   Task<> Follow() { return FirstOf(KeepCopyingBases(), KeepCopyingEntries(), KeepSaving()); }
+
+  // Whether a restore would pass over what this has stored, for what others have done meanwhile.
+  bool IsOvertakenIn(const BackupContents& contents) const {
+    const auto is_overtaken = [&](LogId log) {
+      const Chain* own = Growing(log);
+      const Chain* furthest = contents.Furthest(log);
+      return own == nullptr || furthest == nullptr || furthest->Outranks(*own) ||
+             !contents.chains.at(log).contains(own->began);
+    };
+    return !LogsWhere(is_overtaken).empty();
+  }
 
  private:
   using Step = Task<> (ChainCopier::*)(LogId);
@@ -47,6 +59,25 @@ class Agent {
   const Chain* Growing(LogId log) const {
     const Chain* chain = copier_.Newest(log);
     return chain != nullptr && chain->stage == Chain::Stage::kGrowing ? chain : nullptr;
+  }
+
+  bool SomeLogMoves() const {
+    const auto moves = [this](LogId log) { return Growing(log) && !Growing(log)->is_still; };
+    return !LogsWhere(moves).empty();
+  }
+
+  // With no moment after their last writes, only the logs' ends have those.
+  void RequireEndsRestoredIfStill() const {
+    if (!has_all_logs_ || SomeLogMoves()) return;
+    if (!StandStill(writer_.chains())) {
+      Fail(Fault::kUnavailable,
+           "the cluster gets no entries, and it has not come as far as the backup has");
+    }
+    if (!BackupContents{writer_.source(), writer_.chains()}.HasStopped()) {
+      Fail(Fault::kUnavailable,
+           "everything is stored, but the logs have stopped far apart, so a restore has the newest "
+           "writes only with --ends");
+    }
   }
 
   std::vector<LogId> NeedingBases() const {
@@ -88,9 +119,8 @@ class Agent {
   // have passed the newest row or entry so far, or all stand still.
   Task<Result<>> Settle() {
     const auto behind = [this] {
-      const auto moves = [this](LogId log) { return Growing(log) && !Growing(log)->is_still; };
       // One that stands still while others move is only late.
-      if (LogsWhere(moves).empty()) return std::vector<LogId>();
+      if (!SomeLogMoves()) return std::vector<LogId>();
       return copier_.settling().Behind(LogsWhere(std::bind_front(&Agent::Growing, this)),
                                        has_all_logs_ ? 0s : kHeartbeat);
     };
@@ -122,7 +152,7 @@ class Agent {
       co_await Save();
       if (outcome.ok()) outcome = bases.ok() ? settled : bases;
       *outcome;
-      if (NeedingBases().empty()) co_return;
+      if (NeedingBases().empty()) co_return RequireEndsRestoredIfStill();
     }
     Fail(Fault::kUnavailable, "log {} drops its entries before its base is whole; free disk space",
          Raw(NeedingBases().front()));
@@ -190,17 +220,23 @@ bool LacksOnlyEntries(const BackupContents& contents) {
 
 Task<BackupContents> RunAgent(Site& site, ObjectStore& store, BackupOptions options,
                               Transfer& progress) {
-  co_await site.Refresh();
-  Agent agent(site, store, options, progress);
-  co_await agent.Open();
-  co_await agent.RunOnce();
-  co_return co_await ReadExistingContents(store);
+  // An agent that knows what has overtaken the last one catches up, or is refused by the site.
+  for (int pass = 0; pass < kMostPasses; ++pass) {
+    co_await site.Refresh();
+    Agent agent(site, store, co_await HoldOf(store), options, progress);
+    co_await agent.Open();
+    co_await agent.RunOnce();
+    BackupContents contents = co_await ReadExistingContents(store);
+    if (!agent.IsOvertakenIn(contents)) co_return contents;
+    options.new_base_after.reset();
+  }
+  Fail(Fault::kUnavailable, "the backup does not show what this run has stored; run it again");
 }
 
 Task<> FollowUntilFailure(Site& site, ObjectStore& store, BackupOptions options, Transfer& progress,
                           bool& has_opened) {
   co_await site.Refresh();
-  Agent agent(site, store, options, progress);
+  Agent agent(site, store, co_await HoldOf(store), options, progress);
   co_await agent.Open();
   has_opened = true;
   co_await agent.Follow();
@@ -211,11 +247,6 @@ Task<> FollowUntilFailure(Site& site, ObjectStore& store, BackupOptions options,
 Task<BackupContents> BackUp(Site& site, ObjectStore& store, BackupOptions options,
                             Transfer& progress) {
   BackupContents contents = co_await RunAgent(site, store, options, progress);
-  if (!options.logs && contents.StandsStill() && !contents.HasStopped()) {
-    Fail(Fault::kUnavailable,
-         "everything is stored, but the logs have stopped far apart, so a restore has the newest "
-         "writes only with --ends");
-  }
   if (!options.logs || !LacksOnlyEntries(contents)) co_return contents;
   // The last of several agents to finish brings all logs to one moment.
   options.logs.reset();

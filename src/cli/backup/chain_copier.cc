@@ -16,6 +16,8 @@ constexpr CallOptions kBulkCall{Priority::kRepair, 60s};
 constexpr Duration kHoldPatience = 2s;
 // Every log of a live primary has a heartbeat well within this.
 constexpr Duration kStillness = 3s;
+// Of the clocks in one chain. Each manifest lists them.
+constexpr size_t kMostSteps = 32;
 
 // After the earliest entry that one of them goes on from.
 std::optional<MoveHold> HoldFor(const std::map<RoundId, Chain>& chains) {
@@ -30,9 +32,34 @@ std::optional<MoveHold> HoldFor(const std::map<RoundId, Chain>& chains) {
   return MoveHold{.after = *after, .backup_ms = reached_ms};
 }
 
+// The newest that no other outranks, or null.
+const Chain* Foremost(const std::map<RoundId, Chain>& chains) {
+  const Chain* best = nullptr;
+  for (const Chain& chain : std::views::values(chains)) {
+    if (best == nullptr || !best->Outranks(chain)) best = &chain;
+  }
+  return best;
+}
+
 std::optional<BackedUp> SoFar(const std::map<RoundId, Chain>& chains) {
-  if (chains.empty()) return std::nullopt;
-  return BackedUp{chains.rbegin()->second.base.filter, chains.rbegin()->second.reign};
+  const Chain* chain = Foremost(chains);
+  if (chain == nullptr) return std::nullopt;
+  return BackedUp{chain->base.filter, chain->reign};
+}
+
+ReadNewEntries ReadAfter(LogId log, const Chain& chain) {
+  return {log, chain.end, {chain.base.filter, chain.reign}};
+}
+
+// Where the copy that a chain has followed got keys that the chain had before, if it did.
+std::optional<Position> WideningIn(const Chain& chain, const LogDescription& copy) {
+  const auto [last, term] = chain.end;
+  if (!copy.widening || !copy.history.Has(last, term)) return std::nullopt;
+  const Widening* widening = copy.widening->LatestToLack(chain.base.filter);
+  if (widening == nullptr || widening->at <= chain.base.start.position || widening->at > last) {
+    return std::nullopt;
+  }
+  return widening->at;
 }
 
 }  // namespace
@@ -113,6 +140,7 @@ Task<> ChainCopier::CopyBase(LogId log) {
       chain.reign = ReignOf(piece.history.TimesAt(piece.start.position));
       chain.end = {piece.start.position, piece.follows_term};
       chain.end_date_ms = piece.history.TimesAt(chain.end.position).DateOf(piece.start.time_ms);
+      if (piece.level >= FormatLevel::kSafeguards) chain.dating = ChainDating{piece.start.time_ms};
     } else if (!IsAsItWas(log, chain)) {
       continue;
     }
@@ -129,11 +157,13 @@ Task<> ChainCopier::Grow(LogId log, RoundId began) {
     Chain chain = chains.at(began);
     if (chain.stage != Stage::kGrowing || chain.end.position >= goal) break;
     const Instant asked_at = Now();
-    auto read = co_await Read(ReadNewEntries{log, chain.end, {chain.base.filter, chain.reign}});
+    auto read = co_await Read(ReadAfter(log, chain));
     if (read.Is(Fault::kNotFound)) co_return End(log, chain, read.error());
     if (read->chunks.empty()) co_return NoteNothingNew(log, chain, asked_at);
     goal = std::min(goal, read->last);
-    HARBOR_CHECK(read->chunks.front().first == chain.end.position + 1);
+    if (read->chunks.front().first != chain.end.position + 1) {
+      Fail(Fault::kCorrupt, "log {} sent other entries than it was asked for", Raw(log));
+    }
     const WallMs first_ms = read->chunks.front().first_time_ms;
     const Applied last{read->chunks.back().last, read->chunks.back().last_time_ms};
     const NewPart part = co_await Prepare(std::move(read->chunks), last);
@@ -141,30 +171,56 @@ Task<> ChainCopier::Grow(LogId log, RoundId began) {
     if (&chains.at(began) == Newest(log)) settling_.Note(log, read->term, first_ms, last.time_ms);
     std::vector<Term> terms;
     if (read->term.id != chain.end.term) terms.push_back(read->term);
-    chain.end = {last.position, read->term.id};
-    chain.end_date_ms = read->term.DateOf(last.time_ms);
-    chain.reign = ReignOf(read->term);
+    chain.Reach(read->term, last);
+    if (chain.dating && chain.dating->steps.size() > kMostSteps) chain.dating.reset();
     chain.is_still = false;
     chain.level = std::max(chain.level, read->level);
     writer_.Add(log, std::move(chain), part, std::move(terms));
   }
 }
 
-Task<> ChainCopier::CopyEntries(LogId log) {
+// A request for a chain's entries names only that chain's reign and keys.
+Task<> ChainCopier::RequireNotOutranked(LogId log) {
+  const Chain* foremost = Foremost(writer_.chains().at(log));
+  const Chain* newest = Newest(log);
+  if (newest == nullptr || !foremost->Outranks(*newest)) co_return;
+  auto read = co_await Read(ReadAfter(log, *foremost));
+  if (!read.Is(Fault::kNotFound)) *read;
+}
+
+// Nodes of 0.4.0 let a chain go on from a filtered copy that has been promoted.
+Task<> ChainCopier::EndWidened(LogId log) {
   const auto& chains = writer_.chains().at(log);
-  std::optional<DateSpan> newer;
+  if (chains.empty() || checked_[log] == Foremost(chains)->reign) co_return;
+  const auto before = chains;
+  auto copy = co_await Read(DescribeLog{log});
+  for (const auto& [began, chain] : before) {
+    const std::optional<Position> at = WideningIn(chain, *copy);
+    if (!at) continue;
+    co_await writer_.NoteWidening({log, began}, *at);
+    if (!chains.contains(began) || chains.at(began).stage == Stage::kEnded) continue;
+    End(log, chains.at(began),
+        {Fault::kNotFound, fmt::format("log {}: its filter has changed", Raw(log))});
+  }
+  checked_[log] = Foremost(before)->reign;
+}
+
+Task<> ChainCopier::CopyEntries(LogId log) {
+  co_await RequireNotOutranked(log);
+  const auto& chains = writer_.chains().at(log);
+  std::optional<Position> newer_end;
   for (const auto before = chains;
        const RoundId& began : std::views::keys(before) | std::views::reverse) {
     co_await Grow(log, began);
     if (!chains.contains(began) || chains.at(began).stage == Stage::kEnded) continue;
     Chain chain = chains.at(began);
-    const std::optional<DateSpan> own = chain.Span();
-    if (newer && (chain.stage == Stage::kCopying || (own && own->through_ms >= newer->from_ms))) {
+    if (newer_end && (chain.stage == Stage::kCopying || chain.end.position >= *newer_end)) {
       chain.stage = Stage::kEnded;
       writer_.Change(log, chain);
     }
-    if (!newer) newer = own;
+    if (!newer_end && !chain.Spans().empty()) newer_end = chain.end.position;
   }
+  co_await EndWidened(log);
 }
 
 Task<> ChainCopier::MoveHolds(Chains saved) {

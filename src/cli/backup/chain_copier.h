@@ -32,6 +32,8 @@ class ChainCopier {
  private:
   template <class Request>
   Task<Result<typename Request::Reply>> Read(Request request);
+  Task<> RequireNotOutranked(LogId log);
+  Task<> EndWidened(LogId log);
   Task<> Grow(LogId log, RoundId began);
   // False if another task or agent has moved it on.
   bool IsAsItWas(LogId log, const Chain& chain) const;
@@ -49,7 +51,8 @@ class ChainCopier {
   Pace pace_;
   Instant impatient_until_ = Instant::min();
   std::map<LogId, std::pair<LogPoint, Instant>> ends_;  // Where a log was seen to end, and since.
-  std::map<LogId, Bytes> holds_;  // The last request that each log has carried out.
+  std::map<LogId, Reign> checked_;  // That of its chains when EndWidened last asked.
+  std::map<LogId, Bytes> holds_;    // The last request that each log has carried out.
 };
 
 }  // namespace harbor

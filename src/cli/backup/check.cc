@@ -52,6 +52,29 @@ Task<> NoteDamage(Task<> check, std::set<std::string>& damage) {
   }
 }
 
+Task<> CheckManifest(ObjectStore& store, const BackupContents& contents, RoundId round) {
+  co_await ReadManifestOf(store, contents, round);
+}
+
+// A restore may read those that no trail leads through, too.
+Task<> CheckOtherManifests(ObjectStore& store, const BackupContents& contents,
+                           std::span<const Trail> trails, LogRange logs,
+                           std::set<std::string>& damage, Transfer& progress) {
+  std::set<RoundId> unread = contents.rounds;
+  std::erase_if(unread, [logs](const RoundId& round) { return !round.logs.Overlaps(logs); });
+  const auto note = [&unread](const StoredPart& part) { unread.erase(part.round); };
+  for (const Trail& trail : trails) {
+    std::ranges::for_each(trail.rows, note);
+    std::ranges::for_each(trail.entries, note);
+  }
+  const std::vector<RoundId> rounds(unread.begin(), unread.end());
+  const auto check = [&](size_t i) {
+    return NoteDamage(CheckManifest(store, contents, rounds[i]), damage);
+  };
+  co_await ForEachUntilFailure(rounds.size(), kPartsAtOnce, check,
+                               progress.Count("manifests", rounds.size()));
+}
+
 }  // namespace
 
 Task<std::set<std::string>> FindDamage(ObjectStore& store, std::span<const Trail> trails,
@@ -71,16 +94,34 @@ Task<std::set<std::string>> FindDamage(ObjectStore& store, std::span<const Trail
   co_return damage;
 }
 
+void AddEarlierAccounts(std::vector<Trail>& trails, const BackupContents& contents,
+                        FoundPoint latest) {
+  for (Trail& trail : latest.trails) {
+    const auto& chains = contents.chains.at(trail.log);
+    const auto known = chains.find(trail.chain.began);
+    if (known != chains.end() && known->second.latest == trail.chain.latest) continue;
+    trails.push_back(std::move(trail));
+  }
+}
+
 Task<std::set<std::string>> VerifyBackup(ObjectStore& store, const BackupContents& contents,
                                          LogRange logs, Transfer& progress) {
+  std::set<std::string> damage;
   std::vector<Trail> trails;
-  for (const auto& [log, chains] : contents.chains) {
-    for (const auto& [began, chain] : chains) {
-      if (logs.Has(log)) trails.push_back({log, chain});
+  if (logs.size() == contents.source.value().logs) {
+    Result<FoundPoint> latest = co_await Try(FindRestorePoint(store, contents, {}, progress));
+    if (latest.Is(Fault::kCorrupt)) {
+      damage.insert(latest.error().what());
+    } else if (!latest.Is(Fault::kNotFound)) {
+      AddEarlierAccounts(trails, contents, std::move(*latest));
     }
   }
-  trails = co_await FollowTrails(store, contents, std::move(trails), progress);
-  co_return co_await FindDamage(store, trails, progress);
+  std::ranges::move(
+      co_await FollowTrails(store, contents, TrailsOf(contents.chains, logs), progress),
+      std::back_inserter(trails));
+  damage.merge(co_await FindDamage(store, trails, progress));
+  co_await CheckOtherManifests(store, contents, trails, logs, damage, progress);
+  co_return damage;
 }
 
 }  // namespace harbor

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cli/backup/trail.h"
+#include "cli/backup/restore_point.h"
 
 namespace harbor {
 
@@ -9,7 +9,11 @@ namespace harbor {
 Task<std::set<std::string>> FindDamage(ObjectStore& store, std::span<const Trail> trails,
                                        Transfer& progress);
 
-// `harbor backup verify`: the same for all chains of these logs.
+// Adds the trails of the default point that are earlier accounts than those in the contents.
+void AddEarlierAccounts(std::vector<Trail>& trails, const BackupContents& contents,
+                        FoundPoint latest);
+
+// `harbor backup verify`: FindDamage for all chains and manifests of these logs.
 Task<std::set<std::string>> VerifyBackup(ObjectStore& store, const BackupContents& contents,
                                          LogRange logs, Transfer& progress);
 

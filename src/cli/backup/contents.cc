@@ -9,15 +9,16 @@ namespace {
 constexpr int64_t kTogetherMs = 60'000;
 
 auto ProgressOf(const Chain& chain) {
-  return std::tuple(chain.reign.Rank(), chain.end.position, chain.base.next_row.empty(),
-                    BytesView(chain.base.next_row), chain.stage, chain.is_still);
+  return std::tuple(RankOfEnd(chain), chain.base.next_row.empty(), BytesView(chain.base.next_row),
+                    chain.stage, chain.is_still);
 }
 
 // The union of their spans, in order.
-std::vector<DateSpan> SpansOf(const std::map<RoundId, Chain>& chains) {
+std::vector<DateSpan> SpansOf(const BackupContents& contents, LogId log) {
   std::vector<DateSpan> spans;
-  for (const auto& [began, chain] : chains) {
-    if (const std::optional<DateSpan> span = chain.Span()) spans.push_back(*span);
+  for (const auto& [began, chain] : contents.chains.at(log)) {
+    if (contents.widenings.contains({log, began})) continue;
+    std::ranges::copy(chain.Spans(), std::back_inserter(spans));
   }
   std::ranges::sort(spans, {}, &DateSpan::from_ms);
   std::vector<DateSpan> joined;
@@ -42,7 +43,7 @@ std::vector<DateSpan> Common(std::span<const DateSpan> some, std::span<const Dat
 
 Task<> ReadPrunings(ObjectStore& store, BackupContents& contents) {
   for (const auto& [name, size] : co_await store.List(kPruningFolder)) {
-    if (!name.ends_with(".horizons")) continue;
+    if (!IsHorizonsName(name)) continue;
     const Bytes packed = UnwrapRecord(name, co_await ReadObject(store, name));
     for (const auto& [log, stamp] : UnpackWhole<Horizons>(name, packed)) {
       contents.horizons[log] = std::max(contents.horizons[log], stamp);
@@ -51,13 +52,22 @@ Task<> ReadPrunings(ObjectStore& store, BackupContents& contents) {
   }
 }
 
+// An ended chain of the same reign may have entries that its site lost. It then ends at a later
+// position than the newer one, but at an earlier date.
+bool IsBehind(const Chain& newer, const Chain& older) {
+  if (newer.Outranks(older) || older.Outranks(newer)) return older.Outranks(newer);
+  const bool may_be_lost = older.stage == Chain::Stage::kEnded;
+  return newer.end.position < older.end.position &&
+         !(may_be_lost && newer.end_date_ms > older.end_date_ms);
+}
+
 }  // namespace
 
 std::vector<DateSpan> BackupContents::Restorable() const {
   if (!source || chains.size() < source->logs) return {};
   std::vector<DateSpan> common = {{INT64_MIN, INT64_MAX}};
-  for (const auto& [log, own] : chains) {
-    common = Common(common, SpansOf(own));
+  for (const LogId log : std::views::keys(chains)) {
+    common = Common(common, SpansOf(*this, log));
   }
   return common;
 }
@@ -92,26 +102,46 @@ std::optional<DateSpan> BackupContents::Ends() const {
   return ends;
 }
 
-bool BackupContents::StandsStill() const {
-  const auto is_still = [this](LogId log) { return Furthest(log)->is_still; };
-  return Ends() && std::ranges::all_of(std::views::keys(chains), is_still);
-}
-
 bool BackupContents::HasStopped() const {
   const std::optional<DateSpan> ends = Ends();
-  return ends && ends->through_ms - ends->from_ms <= kTogetherMs && StandsStill();
+  return ends && ends->through_ms - ends->from_ms <= kTogetherMs && StandStill(chains);
 }
 
 const Chain* BackupContents::Furthest(LogId log) const {
-  if (!chains.contains(log)) return nullptr;
+  return chains.contains(log) ? FurthestOf(chains.at(log)) : nullptr;
+}
+
+Reign BackupContents::LatestReign() const {
+  Reign latest{source.value().founder};
+  for (const auto& own : std::views::values(chains)) {
+    const Chain* chain = FurthestOf(own);
+    if (chain != nullptr && chain->reign.Supersedes(latest)) latest = chain->reign;
+  }
+  return latest;
+}
+
+const Chain* FurthestOf(const std::map<RoundId, Chain>& chains) {
   const Chain* best = nullptr;
-  for (const auto& [began, chain] : chains.at(log)) {
-    if (!chain.IsWhole()) continue;
-    // An ended chain may be a fork that was given up, whatever its dates.
-    const bool yields = best == nullptr || best->stage == Chain::Stage::kEnded;
-    if (yields || chain.end_date_ms >= best->end_date_ms) best = &chain;
+  for (const Chain& chain : std::views::values(chains)) {
+    if (chain.IsWhole() && (best == nullptr || !IsBehind(chain, *best))) best = &chain;
   }
   return best;
+}
+
+bool StandStill(const Chains& chains) {
+  return std::ranges::all_of(std::views::values(chains), [](const auto& own) {
+    const Chain* chain = FurthestOf(own);
+    return chain != nullptr && chain->is_still && chain->stage != Chain::Stage::kEnded;
+  });
+}
+
+bool PrunedRounds::Has(const RoundId& round) {
+  const auto [known, is_new] = least_.try_emplace(round.logs, UINT64_MAX);
+  for (uint32_t log = round.logs.first; is_new && log <= round.logs.last; ++log) {
+    const auto horizon = horizons_.find(LogId{log});
+    known->second = std::min(known->second, horizon == horizons_.end() ? 0 : horizon->second);
+  }
+  return round.logs.first <= round.logs.last && round.stamp < known->second;
 }
 
 void MergeChains(Chains& into, const Chains& from, LogRange only) {
@@ -142,34 +172,56 @@ Task<BackupManifest> ReadManifest(ObjectStore& store, RoundId round) {
   BackupManifest manifest = co_await Blocking([name, object = std::move(object)] {
     return UnpackWhole<BackupManifest>(name, UnwrapRecord(name, object));
   });
-  if (manifest.round != round) FailAsDamaged(name, "holds another manifest");
+  const auto is_own = [&round](LogId log) { return round.logs.Has(log); };
+  if (manifest.round != round || round.logs.last >= manifest.source.logs ||
+      !std::ranges::all_of(std::views::keys(manifest.chains), is_own)) {
+    FailAsDamaged(name, "holds another manifest");
+  }
   co_return manifest;
 }
 
+Task<BackupManifest> ReadManifestOf(ObjectStore& store, const BackupContents& contents,
+                                    RoundId round) {
+  BackupManifest manifest = co_await ReadManifest(store, round);
+  if (contents.source && !contents.source->IsSameHistory(manifest.source)) {
+    FailAsDamaged(ManifestName(round), "is of another cluster's data than the later manifests");
+  }
+  co_return manifest;
+}
+
+void NoteCovered(std::map<uint64_t, uint64_t>& covered, const BackupManifest& manifest) {
+  covered[manifest.round.run] = std::max(covered[manifest.round.run], manifest.round.stamp);
+  for (const auto& [run, stamp] : manifest.covers) {
+    covered[run] = std::max(covered[run], stamp);
+  }
+}
+
+Task<> ReadChainsThrough(ObjectStore& store, RoundId last, BackupContents& contents) {
+  std::map<uint64_t, uint64_t> covered;
+  for (const RoundId& round : contents.rounds | std::views::reverse) {
+    if (round > last || round.stamp <= covered[round.run]) continue;
+    const BackupManifest manifest = co_await ReadManifestOf(store, contents, round);
+    if (!contents.source) contents.source = manifest.source;
+    MergeChains(contents.chains, manifest.chains, round.logs);
+    NoteCovered(covered, manifest);
+  }
+  DropPruned(contents.chains, contents.horizons);
+}
+
 Task<BackupContents> ReadContents(ObjectStore& store) {
-  BackupContents contents;
+  BackupIndex index = co_await ReadIndex(store);
+  BackupContents contents{.rounds = std::move(index.sealed),
+                          .widenings = std::move(index.widenings)};
   for (const auto& [name, size] : co_await store.List(kManifestFolder)) {
     const std::optional<RoundId> round = RoundOf(name);
     if (round && (name == ManifestName(*round) || name == SealName(*round))) {
       contents.rounds.insert(*round);
     }
   }
-  std::map<uint64_t, uint64_t> covered;
-  for (const RoundId& round : contents.rounds | std::views::reverse) {
-    if (round.stamp <= covered[round.run]) continue;
-    BackupManifest manifest = co_await ReadManifest(store, round);
-    if (!contents.source) contents.source = manifest.source;
-    if (!contents.source->IsSameHistory(manifest.source)) {
-      FailAsDamaged(ManifestName(round), "is of another cluster's data than the later manifests");
-    }
-    MergeChains(contents.chains, manifest.chains, round.logs);
-    manifest.covers[round.run] = round.stamp;
-    for (const auto& [run, stamp] : manifest.covers) {
-      covered[run] = std::max(covered[run], stamp);
-    }
-  }
   co_await ReadPrunings(store, contents);
-  DropPruned(contents.chains, contents.horizons);
+  PrunedRounds pruned(contents.horizons);
+  std::erase_if(contents.rounds, std::bind_front(&PrunedRounds::Has, &pruned));
+  co_await ReadChainsThrough(store, {UINT64_MAX}, contents);
   co_return contents;
 }
 

@@ -1,9 +1,6 @@
 #pragma once
 
-#include <set>
-
-#include "cli/backup/manifest.h"
-#include "cli/objects/object_store.h"
+#include "cli/backup/index.h"
 
 namespace harbor {
 
@@ -13,7 +10,8 @@ struct BackupContents {
   Chains chains;                       // Without those that are pruned.
   Horizons horizons;
   std::vector<std::string> prunings;  // The objects that those are from.
-  std::set<RoundId> rounds;           // All that have a manifest or a seal.
+  std::set<RoundId> rounds;           // All that have a manifest or a seal, unless pruned.
+  Widenings widenings;
 
   // When every log has a whole chain, in order.
   std::vector<DateSpan> Restorable() const;
@@ -25,16 +23,37 @@ struct BackupContents {
   std::optional<DateSpan> Ends() const;
   // Whether all logs stopped there together, as when the site lost its source.
   bool HasStopped() const;
-  // Likewise, however far apart they ended.
-  bool StandsStill() const;
-  // The whole one that reaches the latest date, or null.
+  // As FurthestOf.
   const Chain* Furthest(LogId log) const;
+  // Of any whole chain.
+  Reign LatestReign() const;
+};
+
+// The whole one of a log's chains that has come furthest, or null. A later reign counts first.
+const Chain* FurthestOf(const std::map<RoundId, Chain>& chains);
+// Whether each of these logs got nothing after the end of that chain.
+bool StandStill(const Chains& chains);
+
+// Tells which rounds no chain uses any more.
+class PrunedRounds {
+ public:
+  explicit PrunedRounds(const Horizons& horizons) : horizons_(horizons) {}
+  bool Has(const RoundId& round);
+
+ private:
+  const Horizons& horizons_;
+  std::map<LogRange, uint64_t> least_;
 };
 
 // Reads about one manifest for each agent, however many there are.
 Task<BackupContents> ReadContents(ObjectStore& store);
 // The same, but throws kNotFound if nothing has been stored.
 Task<BackupContents> ReadExistingContents(ObjectStore& store);
+
+// Adds the chains that the backup had when that round was stored.
+Task<> ReadChainsThrough(ObjectStore& store, RoundId last, BackupContents& contents);
+// `covered` has, for each run, a stamp through which its manifests add nothing to those noted.
+void NoteCovered(std::map<uint64_t, uint64_t>& covered, const BackupManifest& manifest);
 
 // Of two accounts of a chain, keeps the one that has come further, or else that in `into`.
 void MergeChains(Chains& into, const Chains& from, LogRange only);
@@ -43,5 +62,8 @@ void DropPruned(Chains& chains, const Horizons& horizons);
 // These throw kCorrupt, naming the object, if it is missing. So does the second if it is damaged.
 Task<Bytes> ReadObject(ObjectStore& store, std::string name, std::optional<ObjectRange> range = {});
 Task<BackupManifest> ReadManifest(ObjectStore& store, RoundId round);
+// The same, and if it is of other data than the contents.
+Task<BackupManifest> ReadManifestOf(ObjectStore& store, const BackupContents& contents,
+                                    RoundId round);
 
 }  // namespace harbor

@@ -3,17 +3,13 @@
 #include <regex>
 
 #include "cli/objects/sha256.h"
+#include "log/format/step_back.h"
 
 namespace harbor {
 namespace {
 
 // Decompress takes no more than a message.
 constexpr size_t kFrameBytes = 16 * kMiB;
-
-std::string TextOf(const RoundId& round) {
-  return fmt::format("{:014}-{:016x}-{}-{}", round.stamp, round.run, round.logs.first,
-                     round.logs.last);
-}
 
 }  // namespace
 
@@ -24,16 +20,21 @@ LogRange RangeAmong(std::optional<LogRange> asked, uint32_t logs) {
   return asked.value_or(LogRange{0, logs - 1});
 }
 
+std::string RoundText(const RoundId& round) {
+  return fmt::format("{:014}-{:016x}-{}-{}", round.stamp, round.run, round.logs.first,
+                     round.logs.last);
+}
+
 std::string ManifestName(const RoundId& round) {
-  return fmt::format("{}/{}.manifest", kManifestFolder, TextOf(round));
+  return fmt::format("{}/{}.manifest", kManifestFolder, RoundText(round));
 }
 
 std::string SealName(const RoundId& round) {
-  return fmt::format("{}/{}.seal", kManifestFolder, TextOf(round));
+  return fmt::format("{}/{}.seal", kManifestFolder, RoundText(round));
 }
 
 std::string PackName(const RoundId& round, uint32_t number) {
-  return fmt::format("{}/{}.{}", kPackFolder, TextOf(round), number);
+  return fmt::format("{}/{}.{}", kPackFolder, RoundText(round), number);
 }
 
 std::optional<RoundId> RoundOf(const std::string& name) {
@@ -44,9 +45,54 @@ std::optional<RoundId> RoundOf(const std::string& name) {
   return RoundId{std::stoull(part[1]), std::stoull(part[2], nullptr, 16), {log(3), log(4)}};
 }
 
-std::optional<DateSpan> Chain::Span() const {
-  const DateSpan span{base.ready_date_ms + kMarginMs, end_date_ms - kMarginMs};
-  return IsWhole() && span.from_ms <= span.through_ms ? std::optional(span) : std::nullopt;
+std::string HorizonsName(uint64_t random) {
+  return fmt::format("{}/{:016x}.horizons", kPruningFolder, random);
+}
+
+bool IsHorizonsName(const std::string& name) {
+  static const std::regex kForm(R"(\w+/[0-9a-f]{16}\.horizons)");
+  return std::regex_match(name, kForm);
+}
+
+std::vector<DateSpan> Chain::Dates() const {
+  if (!IsWhole()) return {};
+  std::vector<DateSpan> dates = {{base.ready_date_ms, end_date_ms}};
+  if (!dating) return dates;
+  for (const ChainDating::Step& step : dating->steps) {
+    dates.back().through_ms = step.from_ms;
+    dates.push_back({step.to_ms, end_date_ms});
+  }
+  return dates;
+}
+
+std::vector<DateSpan> Chain::Spans() const {
+  std::vector<DateSpan> spans;
+  for (const auto& [from_ms, through_ms] : Dates()) {
+    const DateSpan span{from_ms + kMarginMs, through_ms - kMarginMs};
+    if (span.from_ms <= span.through_ms) spans.push_back(span);
+  }
+  return spans;
+}
+
+void Chain::Reach(const Term& term, Applied last) {
+  if (dating) {
+    const WallMs redated_ms = term.DateOf(dating->end_ms);
+    // The dates of an outage were shown, though the log's time stood still.
+    const std::vector<Gap>& gaps = term.gaps.remembered;
+    const bool follows_outage = !gaps.empty() && gaps.back().at_ms >= dating->end_ms;
+    const bool has_stepped = redated_ms < end_date_ms - kDateSlackMs ||
+                             (redated_ms > end_date_ms + kDateSlackMs && !follows_outage);
+    if (has_stepped && IsWhole()) dating->steps.push_back({end_date_ms, redated_ms});
+    dating->end_ms = last.time_ms;
+  }
+  end = {last.position, term.id};
+  end_date_ms = term.DateOf(last.time_ms);
+  reign = ReignOf(term);
+}
+
+bool Chain::Outranks(const Chain& other) const {
+  if (reign != other.reign) return reign.Supersedes(other.reign);
+  return base.filter.Covers(other.base.filter) && !other.base.filter.Covers(base.filter);
 }
 
 Bytes WrapRecord(BytesView packed) {

@@ -45,6 +45,7 @@ inline const std::string kManifestFolder = "manifests";
 inline const std::string kPackFolder = "packs";
 inline const std::string kPruningFolder = "pruned";
 
+std::string RoundText(const RoundId& round);
 std::string ManifestName(const RoundId& round);
 // It shows that the manifest existed, so that losing the newest one is noticed too.
 std::string SealName(const RoundId& round);
@@ -56,6 +57,21 @@ std::optional<RoundId> RoundOf(const std::string& name);
 struct DateSpan {
   WallMs from_ms = 0;
   WallMs through_ms = 0;
+};
+
+// Invariant: a chain that has this claims no date that its clocks skipped, and hides none that they
+// showed before they were set back.
+struct ChainDating {
+  // The clocks were set from one date to another.
+  struct Step {
+    WallMs from_ms = 0;
+    WallMs to_ms = 0;
+    HARBOR_FIELDS(from_ms, to_ms);
+  };
+
+  WallMs end_ms = 0;        // The log's time at the chain's end.
+  std::vector<Step> steps;  // Since it was whole.
+  HARBOR_FIELDS(end_ms, steps);
 };
 
 struct Chain {
@@ -72,15 +88,27 @@ struct Chain {
   WallMs end_date_ms = 0;
   bool is_still = false;  // Its log was seen to get nothing more, not even a heartbeat.
   uint64_t bytes = 0;
-  FormatLevel level{};  // The least that a cluster needs to take it.
-  Reign reign;          // Of its end.
+  FormatLevel level{};        // The least that a cluster needs to take it.
+  Reign reign;                // Of its end.
+  Added<ChainDating> dating;  // In chains that began at kSafeguards or later.
 
   // Whether it gives the log's exact state at any position.
   bool IsWhole() const { return base.next_row.empty() && end.position >= base.ready.position; }
-  // When it surely does.
-  std::optional<DateSpan> Span() const;
-  HARBOR_FIELDS(began, latest, stage, base, end, end_date_ms, is_still, bytes, level, reign);
+  // The dates of those states, in the order of its entries.
+  std::vector<DateSpan> Dates() const;
+  // Those that it surely has.
+  std::vector<DateSpan> Spans() const;
+  // Moves its end over entries of one term.
+  void Reach(const Term& term, Applied last);
+  // Whether it is of a later reign, or of the same and has more keys.
+  bool Outranks(const Chain& other) const;
+  HARBOR_FIELDS(began, latest, stage, base, end, end_date_ms, is_still, bytes, level, reign,
+                dating);
 };
+
+inline auto RankOfEnd(const Chain& chain) {
+  return std::tuple(chain.reign.Rank(), chain.end.position);
+}
 
 // A range of a pack, which holds a BasePart or a list of Chunks.
 struct PartPlace {
@@ -123,12 +151,13 @@ struct BackupSource {
 
 // Each log's, by the rounds that began them.
 using Chains = std::map<LogId, std::map<RoundId, Chain>>;
+using ChainId = std::pair<LogId, RoundId>;
 
 struct BackupManifest {
   RoundId round;
   BackupSource source;
   Chains chains;  // All that its agent knew of, for the round's logs.
-  std::map<std::pair<LogId, RoundId>, ChainLink> links;
+  std::map<ChainId, ChainLink> links;
   // For other runs, a stamp. `chains` has all that their manifests up to that one have.
   std::map<uint64_t, uint64_t> covers;
   HARBOR_FIELDS(round, source, chains, links, covers);
@@ -136,6 +165,9 @@ struct BackupManifest {
 
 // For each log, a stamp. The chains that began before it are dropped.
 using Horizons = std::map<LogId, uint64_t>;
+
+std::string HorizonsName(uint64_t random);
+bool IsHorizonsName(const std::string& name);
 
 // An object that checks itself: a manifest, or Horizons.
 Bytes WrapRecord(BytesView packed);

@@ -42,13 +42,14 @@ class Window {
 class Player {
  public:
   Player(Site& site, const Settings& restoring, ObjectStore& store, const Trail& trail,
-         Position last, Transfer& progress)
+         const RestorePoint::Log& goal, Transfer& progress)
       : site_(site),
         settings_(restoring),
         store_(store),
         trail_(trail),
         base_(trail.chain.base),
-        last_(last),
+        last_(goal.end.position),
+        time_ms_(goal.time_ms),
         progress_(progress),
         route_{trail.log, kBackupAsSource, restoring.id},
         history_(trail.history) {
@@ -77,6 +78,7 @@ class Player {
     const SinkState sink = co_await site_.CallOwnerOf(trail_.log, Probe{route_});
     if (sink.last == 0 || sink.seed.copying) co_await PlayRows(sink);
     co_await PlayEntries(std::max(sink.last, base_.start.position));
+    if (time_ms_ && sink.last <= last_) co_await PassTime(*time_ms_);
   }
 
   // Reads the parts ahead, and sends the requests that `convert` makes of each.
@@ -144,6 +146,25 @@ class Player {
     co_await Play<SeedRows>(std::span(trail_.rows).subspan(first), ReadRowsOf, convert);
   }
 
+  Batch BatchOf(Chunk chunk, const Term& term) const {
+    return {.route = route_,
+            .term_before = history_.IdAt(chunk.first - 1),
+            .term = term,
+            .filter = base_.filter,
+            .chunk = std::move(chunk),
+            .reign = settings_.followed,
+            .level = trail_.chain.level};
+  }
+
+  Task<> PassTime(WallMs time_ms) {
+    const Term& term = history_.TimesAt(last_);
+    Bytes heartbeat;
+    AppendEntry(heartbeat, time_ms - term.doubted_ms, "");
+    Chunk chunk = CompressedChunk(ParseRun(last_ + 1, std::move(heartbeat)));
+    co_await site_.CallOwnerOf(trail_.log, BatchOf(std::move(chunk), term), kBulkCall,
+                               /*patience=*/0s);
+  }
+
   Task<> PlayEntries(Position after) {
     if (after >= last_) co_return;
     const auto convert = [&](std::vector<Chunk> chunks) {
@@ -151,20 +172,17 @@ class Player {
       for (Chunk& chunk : chunks) {
         if (chunk.last <= after || chunk.first > last_) continue;
         if (chunk.last > last_) chunk = CompressedChunk(*Slice(RunOf(chunk), 0, last_));
-        batches.push_back({.route = route_,
-                           .term_before = history_.IdAt(chunk.first - 1),
-                           .term = history_.TimesAt(chunk.first),
-                           .filter = base_.filter,
-                           .chunk = std::move(chunk),
-                           .reign = settings_.followed,
-                           .level = trail_.chain.level});
+        const Term& term = history_.TimesAt(chunk.first);
+        batches.push_back(BatchOf(std::move(chunk), term));
       }
       return batches;
     };
     const auto last_of = [](const StoredPart& part) { return part.place.last.position; };
     const auto first = std::ranges::upper_bound(trail_.entries, after, {}, last_of);
     const auto last = std::ranges::lower_bound(trail_.entries, last_, {}, last_of);
-    HARBOR_CHECK(last != trail_.entries.end());
+    if (last == trail_.entries.end()) {
+      FailAsDamaged(ManifestName(trail_.chain.latest), "ends a chain that does not add up");
+    }
     co_await Play<Batch>({first, last + 1}, ReadChunksOf, convert);
   }
 
@@ -174,6 +192,7 @@ class Player {
   const Trail& trail_;
   const BaseCursor& base_;
   const Position last_;
+  const std::optional<WallMs> time_ms_;
   Transfer& progress_;
   const Route route_;
   History history_;
@@ -184,8 +203,8 @@ class Player {
 }  // namespace
 
 Task<> PlayTrail(Site& site, const Settings& restoring, ObjectStore& store, const Trail& trail,
-                 Position last, Transfer& progress) {
-  Player player(site, restoring, store, trail, last, progress);
+                 const RestorePoint::Log& goal, Transfer& progress) {
+  Player player(site, restoring, store, trail, goal, progress);
   co_await player.Run();
 }
 

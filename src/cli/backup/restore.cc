@@ -1,7 +1,5 @@
 #include "cli/backup/restore.h"
 
-#include <cstring>
-
 #include "cli/backup/player.h"
 #include "cli/backup/until_failure.h"
 #include "cli/objects/sha256.h"
@@ -20,11 +18,7 @@ std::string PointKey(uint64_t plan) { return fmt::format("harbor/restore/{:016x}
 // Has the point once it is reached, for a command that is run again after that.
 const std::string kReachedKey = "harbor/restore/reached";
 
-uint64_t PlanOf(const RestorePoint& point) {
-  uint64_t plan = 0;
-  std::memcpy(&plan, Sha256(Pack(point.logs)).data(), sizeof plan);
-  return plan;
-}
+uint64_t PlanOf(const RestorePoint& point) { return ShortSha256(Pack(point.logs)); }
 
 void RequireNew(const Settings& settings) {
   if (!settings.role.Is<roles::Standby>() || settings.era > 0 || !settings.followed.empty()) {
@@ -85,6 +79,9 @@ class Restorer {
     RoleChange change(site_);
     FoundPoint found = co_await FindRestorePoint(store_, contents_, wish, progress_);
     if (options_.time.age) found.point.age_ms = *options_.time.age / 1ms;
+    for (RestorePoint::Log& log : found.point.logs) {
+      if (before.level < FormatLevel::kSafeguards) log.time_ms.reset();
+    }
     const uint64_t plan = PlanOf(found.point);
     // `recover` has lost the point.
     if (begun != nullptr && begun->plan != plan) FailAsOther();
@@ -150,9 +147,14 @@ class Restorer {
       trails.push_back({logs[i], chain->second});
     }
     trails = co_await FollowTrails(store_, contents_, std::move(trails), progress_);
-    for (const Trail& trail : trails) {
-      const auto [last, term] = point.logs[Raw(trail.log)].end;
-      if (last > trail.chain.end.position || !trail.history.Has(last, term)) fail_for(trail.log);
+    // The default point may lie in an earlier account of a chain.
+    std::optional<FoundPoint> latest;
+    for (Trail& trail : trails) {
+      const RestorePoint::Log& goal = point.logs[Raw(trail.log)];
+      if (trail.Has(goal.end)) continue;
+      if (!latest) latest = co_await FindRestorePoint(store_, contents_, {}, progress_);
+      trail = latest.value().trails[Raw(trail.log)];
+      if (trail.chain.began != goal.chain || !trail.Has(goal.end)) fail_for(trail.log);
     }
     co_return trails;
   }
@@ -165,8 +167,8 @@ class Restorer {
       trails_ = co_await TrailsTo(point, logs);
     }
     const auto play = [&](size_t i) {
-      const Position last = point.logs[Raw(trails_[i].log)].end.position;
-      return PlayTrail(site_, restoring, store_, trails_[i], last, progress_);
+      const RestorePoint::Log& goal = point.logs[Raw(trails_[i].log)];
+      return PlayTrail(site_, restoring, store_, trails_[i], goal, progress_);
     };
     co_await ForEachUntilFailure(trails_.size(), kLogsAtOnce, play,
                                  progress_.Count("logs", trails_.size()));
@@ -180,7 +182,7 @@ class Restorer {
       const std::vector<LogDescription> logs = co_await site_.DescribeLogs();
       size_t left = 0;
       for (size_t log = 0; log < logs.size(); ++log) {
-        left += logs[log].seed.copying || logs[log].end.position < point.logs[log].end.position;
+        left += logs[log].seed.copying || logs[log].end.position < point.logs[log].last();
       }
       if (left > 0) co_return left;
       co_await Write(kReachedKey, point);

@@ -2,45 +2,23 @@
 
 #include <ranges>
 
+#include "cli/backup/default_point.h"
 #include "log/format/date_cuts.h"
 #include "log/format/step_back.h"
 
 namespace harbor {
 namespace {
 
-[[noreturn]] void FailAsLacking() {
-  Fail(Fault::kNotFound,
-       "the backup does not have that time; `harbor backup list` shows its reach");
-}
-
-Task<LogCut> CutTrail(ObjectStore& store, const Trail& trail, LogMoment moment) {
-  const auto last_ms = [](const StoredPart& part) { return part.place.last.time_ms; };
-  const auto part = std::ranges::upper_bound(trail.entries, moment.time_ms, {}, last_ms);
-  Applied kept = trail.Before(part - trail.entries.begin());
-  if (part == trail.entries.end() || kept.time_ms > moment.time_ms) FailAsLacking();
-  for (Chunk& chunk : co_await ReadChunksOf(store, *part)) {
-    if (chunk.last_time_ms <= moment.time_ms) {
-      kept = {chunk.last, chunk.last_time_ms};
-      continue;
-    }
-    const RunPtr run = RunOf(std::move(chunk));
-    const LogCut cut =
-        CutInRun(trail.history, trail.chain.end.position, *run, moment, kept).value();
-    if (cut.point.position < trail.chain.base.ready.position) FailAsLacking();
-    co_return cut;
-  }
-  FailAsDamaged(part->object(), "holds other data than it should");
-}
-
 // Answers for the logs, as their owners would.
 class StoredLogs {
  public:
-  // `trails` are those that may have the date, and each log's newest comes first. If clocks showed
-  // the date twice, `wants_latest` takes the second time.
-  StoredLogs(ObjectStore& store, std::vector<Trail> trails, bool wants_latest)
-      : store_(store), wants_latest_(wants_latest) {
+  // `trails` are those that may have the date, and each log's newest comes first.
+  StoredLogs(ObjectStore& store, std::vector<Trail> trails) : store_(store) {
+    const auto rank = [](const Trail& trail) { return trail.chain.reign.Rank(); };
     for (Trail& trail : trails) {
-      candidates_[trail.log].push_back(std::move(trail));
+      std::vector<Trail>& own = candidates_[trail.log];
+      const auto place = std::ranges::upper_bound(own, rank(trail), std::greater(), rank);
+      own.insert(place, std::move(trail));
     }
   }
 
@@ -59,65 +37,96 @@ class StoredLogs {
                            std::bind_front(CutTrail, std::ref(store_), std::cref(trail))};
       const std::vector<LogCut> cuts = co_await CutsAtDate(dated, date_ms);
       if (cuts.empty()) continue;
-      chosen_.try_emplace(log, &trail);
-      if (wants_latest_) co_return std::ranges::max(cuts, {}, &LogCut::time_ms);
+      const Trail& chosen = *chosen_.try_emplace(log, &trail).first->second;
+      // A deposed primary showed the date too, in a fork that was given up.
+      if (chosen.chain.reign.Supersedes(trail.chain.reign) && !chosen.Has(cuts[0].point)) continue;
       all.insert(all.end(), cuts.begin(), cuts.end());
     }
-    if (all.empty()) FailAsLacking();
+    if (all.empty()) FailAsLackingTime();
     co_return OnlyCut(all);
   }
 
   ObjectStore& store_;
-  const bool wants_latest_;
   std::map<LogId, std::vector<Trail>> candidates_;
   std::map<LogId, Trail*> chosen_;
 };
 
-void AddLog(FoundPoint& found, Trail trail, LogPoint end) {
+void AddLog(FoundPoint& found, Trail trail, LogPoint end, WallMs time_ms) {
+  if (end.position > trail.exact_through) {
+    Fail(
+        Fault::kRefused,
+        "the chain of log {} that began with {} is wrong at that time, since it went on from a "
+        "filtered copy; run `harbor backup run`, and choose a time that `harbor backup list` shows",
+        Raw(trail.log), ManifestName(trail.chain.began));
+  }
   RestorePoint& point = found.point;
   const Reign reign = ReignOf(trail.history.TimesAt(end.position));
-  if (point.reign.empty() || reign.Rank() > point.reign.Rank()) point.reign = reign;
+  if (point.reign.empty() || reign.Rank() > point.reign.Rank()) {
+    point.reign = reign;
+    point.source.name = trail.source;
+  }
   point.logs.push_back({trail.chain.began, end});
+  if (point.is_one_moment) point.logs.back().time_ms = time_ms;
+  found.log_times_ms.push_back(time_ms);
   found.trails.push_back(std::move(trail));
 }
 
+// How far the date lies inside the chain's, or a negative number.
+int64_t DepthMs(const Chain& chain, WallMs date_ms) {
+  int64_t depth_ms = -1;
+  for (const auto& [from_ms, through_ms] : chain.Dates()) {
+    depth_ms = std::max(depth_ms, std::min(date_ms - from_ms, through_ms - date_ms));
+  }
+  return depth_ms;
+}
+
 Task<FoundPoint> AtDate(ObjectStore& store, const BackupContents& contents, WallMs date_ms,
-                        bool wants_latest, Transfer& progress) {
+                        Transfer& progress) {
   const BackupSource& source = contents.source.value();
   std::vector<Trail> trails;
   for (const auto& [log, chains] : contents.chains) {
     // The moment may turn out to lie just outside a chain whose margin has the date.
     for (const bool in_margin : {false, true}) {
       for (const auto& [began, chain] : chains | std::views::reverse) {
-        const int64_t inside_ms =
-            std::min(date_ms - chain.base.ready_date_ms, chain.end_date_ms - date_ms);
-        const bool has_one = !trails.empty() && trails.back().log == log;
-        if (!chain.IsWhole() || inside_ms < 0 || (wants_latest && has_one)) continue;
-        if ((inside_ms < Chain::kMarginMs) == in_margin) trails.push_back({log, chain});
+        const int64_t depth_ms = DepthMs(chain, date_ms);
+        if (depth_ms < 0) continue;
+        if ((depth_ms < Chain::kMarginMs) == in_margin) trails.push_back({log, chain});
       }
     }
-    if (trails.empty() || trails.back().log != log) FailAsLacking();
+    if (trails.empty() || trails.back().log != log) FailAsLackingTime();
   }
-  StoredLogs logs(store, co_await FollowTrails(store, contents, std::move(trails), progress),
-                  wants_latest);
+  StoredLogs logs(store, co_await FollowTrails(store, contents, std::move(trails), progress));
   const PastMoment moment =
       co_await FindMomentAmong(source.logs, std::bind_front(&StoredLogs::Answer, &logs), {date_ms});
   FoundPoint found{{source, date_ms}};
   for (uint32_t log = 0; log < source.logs; ++log) {
-    AddLog(found, logs.TakeChosen(LogId{log}), moment.points[log]);
+    AddLog(found, logs.TakeChosen(LogId{log}), moment.points[log], moment.log_times_ms[log]);
   }
   co_return found;
 }
 
-// Goes back from a time at which the primary's nodes did not follow one clock.
-Task<FoundPoint> LatestIn(ObjectStore& store, const BackupContents& contents, DateSpan span,
-                          Transfer& progress) {
-  for (int64_t back_ms = 0;; back_ms = 2 * back_ms + 500) {
-    const WallMs date_ms = std::max(span.through_ms - back_ms, span.from_ms);
-    auto found = co_await Try(AtDate(store, contents, date_ms, /*wants_latest=*/true, progress));
-    const bool is_unclear = found.Is(Fault::kRefused) || found.Is(Fault::kNotFound);
-    if (!is_unclear || date_ms == span.from_ms) co_return std::move(*found);
+// Only its trail tells where the clocks were set during a chain that has no dating.
+Task<BackupContents> WithAllDated(ObjectStore& store, BackupContents contents, Transfer& progress) {
+  std::vector<Trail> trails = TrailsOf(contents.chains);
+  std::erase_if(trails, [](const Trail& one) { return one.chain.dating || !one.chain.IsWhole(); });
+  for (Trail& trail : co_await FollowTrails(store, contents, std::move(trails), progress)) {
+    contents.chains.at(trail.log).at(trail.chain.began) = trail.chain;
   }
+  co_return contents;
+}
+
+FoundPoint AtEnds(const BackupSource& source, std::vector<Trail> trails) {
+  FoundPoint found{{source, INT64_MAX, /*is_one_moment=*/false}};
+  for (const Trail& trail : trails) {
+    found.point.date_ms = std::min(found.point.date_ms, trail.chain.end_date_ms);
+  }
+  for (Trail& trail : trails) {
+    const LogPoint end = trail.chain.end;
+    const WallMs time_ms = trail.Before(trail.entries.size()).time_ms -
+                           (trail.chain.end_date_ms - found.point.date_ms);
+    AddLog(found, std::move(trail), end, time_ms);
+  }
+  return found;
 }
 
 }  // namespace
@@ -125,24 +134,20 @@ Task<FoundPoint> LatestIn(ObjectStore& store, const BackupContents& contents, Da
 Task<FoundPoint> FindRestorePoint(ObjectStore& store, const BackupContents& contents,
                                   RestoreWish wish, Transfer& progress) {
   const BackupSource& source = contents.source.value();
-  std::vector<Trail> furthest;
-  for (uint32_t log = 0; log < source.logs; ++log) {
-    const Chain* chain = contents.Furthest(LogId{log});
-    if (chain == nullptr) throw Error(Fault::kNotFound, contents.WhyNotRestorable());
-    furthest.push_back({LogId{log}, *chain});
-  }
+  if (!contents.Ends()) throw Error(Fault::kNotFound, contents.WhyNotRestorable());
   if (wish.date_ms) {
-    co_return co_await AtDate(store, contents, *wish.date_ms, /*wants_latest=*/false, progress);
+    Result<FoundPoint> found = co_await Try(AtDate(store, contents, *wish.date_ms, progress));
+    if (!found.Is(Fault::kNotFound)) co_return std::move(*found);
+    const BackupContents dated = co_await WithAllDated(store, contents, progress);
+    co_return co_await AtDate(store, dated, *wish.date_ms, progress);
   }
-  if (!wish.ends && !contents.HasStopped()) {
-    const std::optional<DateSpan> latest = contents.Latest();
-    if (!latest) throw Error(Fault::kNotFound, contents.WhyNotRestorable());
-    co_return co_await LatestIn(store, contents, *latest, progress);
-  }
-  FoundPoint found{{source, contents.Ends().value().from_ms, /*is_one_moment=*/false}};
-  for (Trail& trail : co_await FollowTrails(store, contents, std::move(furthest), progress)) {
-    const LogPoint end = trail.chain.end;
-    AddLog(found, std::move(trail), end);
+  if (wish.ends) co_return AtEnds(source, co_await FollowFurthest(store, contents, progress));
+  DefaultPoint latest = co_await FindDefaultPoint(store, contents, progress);
+  if (latest.cuts.empty()) co_return AtEnds(source, std::move(latest.trails));
+  FoundPoint found{{source, latest.cuts[0].date_ms()}};
+  for (uint32_t log = 0; log < source.logs; ++log) {
+    const LogCut& cut = latest.cuts[log];
+    AddLog(found, std::move(latest.trails[log]), cut.point, cut.Time().now_ms);
   }
   co_return found;
 }

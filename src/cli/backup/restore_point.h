@@ -11,7 +11,13 @@ struct RestorePoint {
   struct Log {
     RoundId chain;
     LogPoint end;
-    HARBOR_FIELDS(chain, end);
+    // The log's time at the moment, if it is one. Stored from kSafeguards on.
+    // Invariant: no key is restored that had expired by then. An empty entry takes the log there.
+    Added<WallMs> time_ms;
+
+    // Of the restored log.
+    Position last() const { return end.position + (time_ms ? 1 : 0); }
+    HARBOR_FIELDS(chain, end, time_ms);
   };
 
   BackupSource source;
@@ -24,7 +30,7 @@ struct RestorePoint {
   HARBOR_FIELDS(source, date_ms, is_one_moment, logs, reign, age_ms);
 };
 
-// With neither set, it is the latest moment, or the ends if all logs had stopped there together.
+// With neither set, see FindDefaultPoint.
 struct RestoreWish {
   std::optional<WallMs> date_ms;
   bool ends = false;
@@ -32,7 +38,8 @@ struct RestoreWish {
 
 struct FoundPoint {
   RestorePoint point;
-  std::vector<Trail> trails;  // By log.
+  std::vector<Trail> trails;         // By log.
+  std::vector<WallMs> log_times_ms;  // Likewise: its own time at the point's date.
 };
 
 // One moment is as in FindPastMoment. Throws kNotFound if the backup does not have it, and kRefused

@@ -51,6 +51,12 @@ void RoundWriter::Change(LogId log, const Chain& chain) {
   has_changed_ = true;
 }
 
+Task<> RoundWriter::NoteWidening(ChainId chain, Position at) {
+  if (widenings_.contains(chain)) co_return;
+  co_await StoreWidening(store_, chain, at);
+  widenings_[chain] = at;
+}
+
 void RoundWriter::SendPack() {
   scope_.Spawn(Upload(round().stamp, PackName(round(), packs_++), std::exchange(pack_, {})));
 }
@@ -116,6 +122,7 @@ Task<Chains> RoundWriter::EndRound(std::optional<BackupContents> news) {
 void RoundWriter::Learn(const BackupContents& news) {
   MergeChains(chains_, news.chains, round().logs);
   DropPruned(chains_, news.horizons);
+  widenings_.insert(news.widenings.begin(), news.widenings.end());
   open_.covers.clear();
   for (const RoundId& other : news.rounds) {
     open_.round.stamp = std::max(round().stamp, other.stamp);
@@ -133,6 +140,7 @@ Task<> RoundWriter::Store(BackupManifest manifest) {
   *health_;
   co_await store_.Put(ManifestName(id), std::move(object));
   co_await store_.Put(SealName(id), "");
+  co_await store_.Put(IndexSealName(id), "");
 }
 
 }  // namespace harbor

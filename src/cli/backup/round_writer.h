@@ -32,6 +32,9 @@ class RoundWriter {
   // For a change that has no part.
   void Change(LogId log, const Chain& chain);
 
+  // Stores at once that the chain is among the Widenings, unless that is known.
+  Task<> NoteWidening(ChainId chain, Position at);
+
   // Ends the round, and yields the chains that the store then has.
   Task<Chains> Save();
   // Saves, and takes in what other agents have stored or pruned. Throws kRefused if that is of
@@ -48,6 +51,7 @@ class RoundWriter {
 
   ObjectStore& store_;
   Chains chains_;
+  Widenings widenings_;
   BackupManifest open_;  // Without its chains.
   bool has_changed_ = false;
   Bytes pack_;

@@ -4,6 +4,7 @@
 
 #include "cli/objects/sha256.h"
 #include "core/runtime/for_each.h"
+#include "log/format/date_cuts.h"
 
 namespace harbor {
 namespace {
@@ -48,13 +49,51 @@ void Finish(Trail& trail) {
   if (trail.rows.empty() || LogPoint{last, trail.history.IdAt(last)} != trail.chain.end) {
     FailAsDamaged(ManifestName(trail.chain.latest), "ends a chain that does not add up");
   }
+  Chain dated{.base = trail.chain.base,
+              .end = {trail.chain.base.start.position},
+              .end_date_ms = trail.chain.base.ready_date_ms,
+              .dating = ChainDating{trail.chain.base.start.time_ms}};
+  for (const StoredPart& part : trail.entries) {
+    if (part.place.last.position <= dated.end.position) {
+      FailAsDamaged(ManifestName(part.round), "lacks a link of a chain");
+    }
+    dated.Reach(trail.history.TimesAt(part.place.last.position), part.place.last);
+  }
+  trail.chain.dating = std::move(dated.dating);
+}
+
+// The entry at `widened_at` can have come only from the copy that was filtered before it.
+Position ExactThrough(const Trail& trail, Position widened_at,
+                      const std::map<RoundId, std::string>& sources) {
+  const auto last_of = [](const StoredPart& part) { return part.place.last.position; };
+  const auto widening = std::ranges::lower_bound(trail.entries, widened_at, {}, last_of);
+  // In an account from the former primary, no term begins there.
+  const bool has_it = trail.history.TimesAt(widened_at).first == widened_at;
+  if (widening == trail.entries.end() || !has_it) return UINT64_MAX;
+  const auto is_of_that_copy = [&](const StoredPart& part) {
+    return sources.at(part.round) == sources.at(widening->round);
+  };
+  if (std::ranges::any_of(trail.rows, is_of_that_copy)) return 0;
+  const auto first = std::ranges::find_if(trail.entries, is_of_that_copy);
+  return trail.Before(first - trail.entries.begin()).position;
 }
 
 }  // namespace
 
+std::vector<Trail> TrailsOf(const Chains& chains, LogRange logs) {
+  std::vector<Trail> trails;
+  for (const auto& [log, own] : chains) {
+    for (const Chain& chain : std::views::values(own)) {
+      if (logs.Has(log)) trails.push_back({log, chain});
+    }
+  }
+  return trails;
+}
+
 Task<std::vector<Trail>> FollowTrails(ObjectStore& store, const BackupContents& contents,
                                       std::vector<Trail> trails, Transfer& progress) {
   std::map<RoundId, std::vector<Trail*>> waiting;
+  std::map<RoundId, std::string> sources;
   LogRange logs{UINT32_MAX, 0};
   RoundId oldest{UINT64_MAX};
   for (Trail& trail : trails) {
@@ -70,6 +109,7 @@ Task<std::vector<Trail>> FollowTrails(ObjectStore& store, const BackupContents& 
     for (size_t i = 0; i < rounds.size(); ++i, ++done) {
       const auto here = waiting.extract(rounds[i]);
       if (!here) continue;
+      sources[rounds[i]] = manifests[i]->source.name;
       for (Trail* trail : here.mapped()) {
         const auto link = manifests[i]->links.find({trail->log, trail->chain.began});
         if (link == manifests[i]->links.end() || link->second.previous >= rounds[i]) {
@@ -80,8 +120,47 @@ Task<std::vector<Trail>> FollowTrails(ObjectStore& store, const BackupContents& 
       }
     }
   }
-  std::ranges::for_each(trails, Finish);
+  for (Trail& trail : trails) {
+    Finish(trail);
+    trail.source = sources.at(trail.chain.latest);
+    const auto widening = contents.widenings.find({trail.log, trail.chain.began});
+    if (widening == contents.widenings.end()) continue;
+    trail.exact_through = ExactThrough(trail, widening->second, sources);
+  }
   co_return trails;
+}
+
+Task<std::vector<Trail>> FollowFurthest(ObjectStore& store, const BackupContents& contents,
+                                        Transfer& progress) {
+  std::vector<Trail> trails;
+  for (const LogId log : std::views::keys(contents.chains)) {
+    trails.push_back({log, *contents.Furthest(log)});
+  }
+  return FollowTrails(store, contents, std::move(trails), progress);
+}
+
+void FailAsLackingTime() {
+  Fail(Fault::kNotFound,
+       "the backup does not have that time; `harbor backup list` shows its reach");
+}
+
+Task<LogCut> CutTrail(ObjectStore& store, const Trail& trail, LogMoment moment) {
+  const auto last_ms = [](const StoredPart& part) { return part.place.last.time_ms; };
+  const auto part = std::ranges::upper_bound(trail.entries, moment.time_ms, {}, last_ms);
+  Applied kept = trail.Before(part - trail.entries.begin());
+  if (part == trail.entries.end() || kept.time_ms > moment.time_ms) FailAsLackingTime();
+  for (Chunk& chunk : co_await ReadChunksOf(store, *part)) {
+    if (chunk.last_time_ms <= moment.time_ms) {
+      kept = {chunk.last, chunk.last_time_ms};
+      continue;
+    }
+    const RunPtr run = RunOf(std::move(chunk));
+    const auto cut = CutInRun(trail.history, trail.chain.end.position, *run, moment, kept);
+    if (!cut) break;
+    if (cut->point.position < trail.chain.base.ready.position) FailAsLackingTime();
+    co_return *cut;
+  }
+  FailAsDamaged(part->object(), "holds other data than it should");
 }
 
 Task<BasePart> ReadRowsOf(ObjectStore& store, StoredPart part) {

@@ -4,6 +4,7 @@
 
 #include "cli/backup/contents.h"
 #include "cli/backup/transfer.h"
+#include "log/format/past_times.h"
 
 namespace harbor {
 
@@ -21,16 +22,32 @@ struct Trail {
   History history;
   std::vector<StoredPart> rows;
   std::vector<StoredPart> entries;
+  std::string source;                   // The cluster that its last part came from.
+  Position exact_through = UINT64_MAX;  // Less only if it is among the Widenings.
 
+  bool Has(LogPoint point) const {
+    return point.position <= chain.end.position && history.Has(point.position, point.term);
+  }
   // The entry before those of `entries[index]`. The index may be one past the last.
   Applied Before(size_t index) const {
     return index == 0 ? chain.base.start : entries[index - 1].place.last;
   }
 };
 
+// One for each chain of these logs, with only its log and chain.
+std::vector<Trail> TrailsOf(const Chains& chains, LogRange logs = {0, UINT32_MAX});
+
 // Fills in trails that have only their logs and chains. It reads each manifest once.
 Task<std::vector<Trail>> FollowTrails(ObjectStore& store, const BackupContents& contents,
                                       std::vector<Trail> trails, Transfer& progress);
+
+// The furthest chain of each log, which must have one.
+Task<std::vector<Trail>> FollowFurthest(ObjectStore& store, const BackupContents& contents,
+                                        Transfer& progress);
+
+// Throws kNotFound unless the trail is whole at the moment, and has an entry after it.
+Task<LogCut> CutTrail(ObjectStore& store, const Trail& trail, LogMoment moment);
+[[noreturn]] void FailAsLackingTime();
 
 Task<BasePart> ReadRowsOf(ObjectStore& store, StoredPart part);
 Task<std::vector<Chunk>> ReadChunksOf(ObjectStore& store, StoredPart part);

@@ -1,12 +1,19 @@
 #include "cli/objects/folder_store.h"
 
+#include <algorithm>
+
 #include "core/runtime/future.h"
+#include "core/runtime/signal.h"
 #include "core/system/posix_disk.h"
 
 namespace harbor {
 namespace {
 
 namespace fs = std::filesystem;
+
+// This file holds room for PutEvenIfFull.
+const std::string kReserveName = "reserve";
+constexpr size_t kReserveBytes = 64 * kKiB;
 
 void Check(const std::error_code& error, std::string_view action, const fs::path& path) {
   if (!error || error == std::errc::no_such_file_or_directory) return;
@@ -33,9 +40,15 @@ class FolderStore final : public ObjectStore {
   std::string url() const override { return root_; }
 
   Task<> Put(std::string name, Bytes contents) override {
-    co_await Blocking([path = root_ / name, contents = std::move(contents)] {
-      WriteWholeFile(path, contents, 0600);
-    });
+    co_await KeepReserve();
+    co_await Write(std::move(name), std::move(contents));
+  }
+
+  Task<> PutEvenIfFull(std::string name, Bytes contents) override {
+    Result<> written = co_await Try(Write(name, contents));
+    if (!written.Is(Fault::kNoSpace)) co_return void(*written);
+    co_await Delete(kReserveName);
+    co_await Write(std::move(name), std::move(contents));
   }
 
   Task<Bytes> Get(std::string name, std::optional<ObjectRange> range) override {
@@ -57,7 +70,23 @@ class FolderStore final : public ObjectStore {
   }
 
  private:
+  Task<> Write(std::string name, Bytes contents) {
+    co_await Blocking([path = root_ / name, contents = std::move(contents)] {
+      WriteWholeFile(path, contents, 0600);
+    });
+  }
+
+  // Its bytes are random, or a file system that compresses would set no room aside.
+  Task<> KeepReserve() {
+    const Mutex::Guard turn = co_await reserving_.Lock();
+    if (!(co_await Try(Get(kReserveName, ObjectRange{0, 1}))).Is(Fault::kNotFound)) co_return;
+    Bytes filling(kReserveBytes, ' ');
+    std::ranges::generate(filling, [] { return static_cast<char>(Random()); });
+    co_await Write(kReserveName, std::move(filling));
+  }
+
   const fs::path root_;
+  Mutex reserving_;
 };
 
 }  // namespace

@@ -22,8 +22,14 @@ class ObjectStore {
 
   // The same for any two ways of writing it, as far as that can be told.
   virtual std::string url() const = 0;
+  // The same, with the host if there is one.
+  virtual std::string place() const { return url(); }
   // The object appears whole or not at all, and is durable on return.
   virtual Task<> Put(std::string name, Bytes contents) = 0;
+  // For a small object that must be stored before others can be deleted.
+  virtual Task<> PutEvenIfFull(std::string name, Bytes contents) {
+    return Put(std::move(name), std::move(contents));
+  }
   // Short only at the object's end. Throws kNotFound if the store says that there is none.
   virtual Task<Bytes> Get(std::string name, std::optional<ObjectRange> range) = 0;
   // By their whole names.

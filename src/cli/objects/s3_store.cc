@@ -56,9 +56,11 @@ class S3Store final : public ObjectStore {
       : bucket_(std::move(bucket)),
         prefix_(path.empty() ? "" : path.substr(1) + "/"),
         url_("s3://" + bucket_ + path),
+        endpoint_(access.endpoint),
         client_(std::make_shared<S3Client>(std::move(access))) {}
 
   std::string url() const override { return url_; }
+  std::string place() const override { return endpoint_ + " " + url_; }
 
   Task<> Put(std::string name, Bytes contents) override {
     const auto body = std::make_shared<const Bytes>(std::move(contents));
@@ -132,6 +134,7 @@ class S3Store final : public ObjectStore {
   const std::string bucket_;
   const std::string prefix_;
   const std::string url_;
+  const std::string endpoint_;
   const std::shared_ptr<S3Client> client_;
 };
 

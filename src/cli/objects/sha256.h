@@ -7,5 +7,7 @@ namespace harbor {
 constexpr size_t kSha256Bytes = 32;
 
 Bytes Sha256(BytesView bytes);
+// Its first eight bytes.
+uint64_t ShortSha256(BytesView bytes);
 
 }  // namespace harbor

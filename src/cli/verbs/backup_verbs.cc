@@ -47,13 +47,24 @@ void PrintSpans(std::span<const DateSpan> spans) {
   }
 }
 
+// The newest manifests tell, unless a run was killed just after a stop or a step of the clocks.
+Task<std::optional<WallMs>> LatestDateOf(ObjectStore& store, const BackupContents& contents) {
+  if (contents.HasStopped()) co_return contents.Ends().value().from_ms;
+  if (const std::optional<DateSpan> latest = contents.Latest()) co_return latest->through_ms;
+  Transfer unseen;
+  Result<FoundPoint> found = co_await Try(FindRestorePoint(store, contents, {}, unseen));
+  if (found.Is(Fault::kNotFound)) co_return std::nullopt;
+  co_return found->point.date_ms;
+}
+
 // What `list` shows, and the other verbs end with.
 class Overview {
  public:
-  explicit Overview(const BackupContents& contents)
+  Overview(ObjectStore& store, const BackupContents& contents)
       : source_(contents.source.value()),
         spans_(contents.Restorable()),
-        has_stopped_(contents.HasStopped()) {
+        has_stopped_(contents.HasStopped()),
+        latest_ms_(MainLoop().Run(LatestDateOf(store, contents))) {
     for (const auto& [log, chains] : contents.chains) {
       chains_ += chains.size();
       for (const auto& [began, chain] : chains) {
@@ -62,8 +73,6 @@ class Overview {
       }
       growing_ += !chains.empty() && chains.rbegin()->second.stage == Chain::Stage::kGrowing;
     }
-    if (const std::optional<DateSpan> latest = contents.Latest()) latest_ms_ = latest->through_ms;
-    if (has_stopped_) latest_ms_ = contents.Ends().value().from_ms;
     if (!latest_ms_) problem_ = contents.WhyNotRestorable();
   }
 
@@ -203,7 +212,7 @@ class BackupRun : public BackupVerb {
     const std::unique_ptr<ObjectStore> store = OpenStore();
     Admin admin(path_);
     if (follow_) Watch(KeepBackingUp(admin.site(), *store, options, progress()));
-    const Overview overview(Watch(BackUp(admin.site(), *store, options, progress())));
+    const Overview overview(*store, Watch(BackUp(admin.site(), *store, options, progress())));
     if (json()) {
       Json report = overview.AsJson();
       report["stored_bytes"] = progress().bytes;
@@ -241,7 +250,8 @@ class BackupList : public BackupVerb {
   void Declare(CLI::App& app) override { DeclareStore(app, "url"); }
 
   int Run() override {
-    const Overview overview(Watch(ReadExistingContents(*OpenStore())));
+    const std::unique_ptr<ObjectStore> store = OpenStore();
+    const Overview overview(*store, Watch(ReadExistingContents(*store)));
     json() ? fmt::print("{}\n", overview.AsJson().dump()) : overview.Print();
     return kExitSuccess;
   }
@@ -260,7 +270,7 @@ class BackupVerify : public BackupVerb {
     const BackupContents contents = Watch(ReadExistingContents(*store));
     const LogRange range = RangeAmong(asked, contents.source.value().logs);
     std::set<std::string> problems = Watch(VerifyBackup(*store, contents, range, progress()));
-    const Overview overview(contents);
+    const Overview overview(*store, contents);
     if (!overview.restorable()) problems.insert(overview.problem());
     if (json()) {
       Json report = overview.AsJson();

@@ -64,8 +64,8 @@ class RestoreVerb : public Verb {
     progress_.reset();
     if (!restored.ok() && report_.contains("undo_at")) {
       Fail(Fault::kUnavailable,
-           "the restore is unfinished: {}. To go on, run it again with --at {}",
-           restored.error().what(), report_["at"].get<std::string>());
+           "the restore is unfinished: {}. To go on, run it again with --at {}\n{}",
+           restored.error().what(), report_["at"].get<std::string>(), UndoText());
     }
     ShowResult(*restored, order.only_plans);
     if (!yes_ && !dry_run_)
@@ -100,6 +100,8 @@ class RestoreVerb : public Verb {
                  counts[step] > kKeysShown ? ", ..." : "");
     }
     if (!json_) PrintCautions(plan, counts[Raw(RestorePlan::Step::kDelete)] > 0);
+    // The report comes only at the end.
+    if (report_.contains("undo_at")) fmt::print(json_ ? stderr : stdout, "{}\n", UndoText());
     // So that even a run that is killed has said it.
     std::ignore = std::fflush(stdout);
   }
@@ -127,10 +129,10 @@ class RestoreVerb : public Verb {
       fmt::print(
           "Keys outside the prefixes keep their later values, and may not agree with these.\n");
     }
-    if (plan.undo_date_ms != 0) {
-      fmt::print("To undo this restore, run it again with --at {}\n",
-                 Rfc3339Text(plan.undo_date_ms));
-    }
+  }
+
+  std::string UndoText() const {
+    return "To undo this restore, run it again with --at " + report_["undo_at"].get<std::string>();
   }
 
   void ShowResult(const Restored& restored, bool only_planned) {

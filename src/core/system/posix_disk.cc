@@ -224,10 +224,16 @@ void WriteWholeFile(const fs::path& name, BytesView contents, mode_t mode) {
   const fs::path draft = fmt::format("{}.{}.tmp", path.string(), getpid());
   RemoveAt(draft);
   PosixFile file(draft, O_WRONLY | O_CREAT | O_EXCL, mode);
-  if (replaces) file.SetOwner(old);
-  file.Write(0, contents);
-  file.SyncWithMetadata();
-  RenameAt(draft, path);
+  try {
+    if (replaces) file.SetOwner(old);
+    file.Write(0, contents);
+    file.SyncWithMetadata();
+    RenameAt(draft, path);
+  } catch (const Error&) {
+    // It would keep the last room of a full disk.
+    fs::remove(draft, ignored);
+    throw;
+  }
   SyncFolderAt(folder);
 }
 

@@ -34,7 +34,7 @@ void ExpectRefusal(size_t victim, Harm harm) {
   // Three manifests, and then three packs.
   std::vector<std::string> names;
   for (const auto& [name, object] : sound) {
-    if (!name.ends_with(".seal")) names.push_back(name);
+    if (!object.empty()) names.push_back(name);
   }
   ASSERT_EQ(names.size(), 6);
   const std::string& name = names[victim];
@@ -66,7 +66,7 @@ TEST(DamagedBackups, ANewBaseAndAPruneLeaveTheDamageBehind) {
   Backups run;
   run.Must(run.BackUp());
   run.Must(run.BackUp());
-  run.store.objects.begin()->second = "damaged";
+  run.store.objects.lower_bound(kManifestFolder)->second = "damaged";
   const std::vector<Position> written = run.WriteToAll();
   run.Must(run.BackUp(kNewBase));
   run.Must(run.Restore());
@@ -102,7 +102,9 @@ TEST(PruningBackups, NoFailedEmptyOrPartialListingCostsTheLatestTime) {
   TakeTwoBases(run);
   const Objects all = run.store.objects;
   const WallMs latest_ms = run.Contents().Restorable().back().through_ms;
-  run.store.hides = [](const std::string& name) { return name.starts_with(kManifestFolder); };
+  run.store.hides = [](const std::string& name) {
+    return name.starts_with(kManifestFolder) || name.starts_with(kIndexFolder);
+  };
   EXPECT_TRUE(run.Attempt(run.Prune(0s)).Is(Fault::kNotFound));
   run.store.hides = nullptr;
   for (const std::string& folder : {kManifestFolder, kPackFolder, kPruningFolder}) {

@@ -1,0 +1,50 @@
+#include "cli/backup/index.h"
+
+#include <regex>
+
+#include "cli/objects/sha256.h"
+#include "core/runtime/signal.h"
+
+namespace harbor {
+
+Task<BackupIndex> ReadIndex(ObjectStore& store) {
+  static const std::regex kId(R"(\w+/\d{14}-[0-9a-f]{16}\.id)");
+  static const std::regex kWidening(R"([^.]+\.(\d{1,5})\.(\d{1,19})\.[0-9a-f]{16}\.widened)");
+  BackupIndex index;
+  for (const auto& [name, size] : co_await store.List(kIndexFolder)) {
+    if (index.id.empty() && std::regex_match(name, kId)) index.id = name;
+    const std::optional<RoundId> round = RoundOf(name);
+    if (!round) continue;
+    if (name == IndexSealName(*round)) index.sealed.insert(*round);
+    if (std::smatch part; std::regex_match(name, part, kWidening)) {
+      const ChainId chain{static_cast<LogId>(std::stoul(part[1])), *round};
+      Position& at = index.widenings.try_emplace(chain, UINT64_MAX).first->second;
+      at = std::min<Position>(at, std::stoull(part[2]));
+    }
+  }
+  co_return index;
+}
+
+std::string IndexSealName(const RoundId& round) {
+  return fmt::format("{}/{}.seal", kIndexFolder, RoundText(round));
+}
+
+Task<> StoreWidening(ObjectStore& store, ChainId chain, Position at) {
+  const auto& [log, began] = chain;
+  return store.Put(fmt::format("{}/{}.{}.{}.{:016x}.widened", kIndexFolder, RoundText(began),
+                               Raw(log), at, Random()),
+                   "");
+}
+
+Task<uint64_t> HoldOf(ObjectStore& store) {
+  std::string id = (co_await ReadIndex(store)).id;
+  if (id.empty()) {
+    id = fmt::format("{}/{:014}-{:016x}.id", kIndexFolder, WallNow(), Random());
+    co_await store.Put(id, "");
+    // Agents that start together all take the first.
+    if (std::string first = (co_await ReadIndex(store)).id; !first.empty()) id = std::move(first);
+  }
+  co_return ShortSha256(store.place() + id);
+}
+
+}  // namespace harbor

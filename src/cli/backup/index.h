@@ -1,0 +1,36 @@
+#pragma once
+
+// A backup's *index* is a folder of empty objects, whose names say what the manifests cannot.
+// Release 0.4.0 never lists it, so it waits for no level.
+
+#include <set>
+
+#include "cli/backup/manifest.h"
+#include "cli/objects/object_store.h"
+
+namespace harbor {
+
+inline const std::string kIndexFolder = "index";
+
+// Release 0.4.0 went on with a chain from a filtered copy, once that was promoted. For each such
+// chain that an agent has found, the copy's first entry that is not filtered.
+//
+// Invariant: nothing that the chain got from that copy is restored.
+using Widenings = std::map<ChainId, Position>;
+
+struct BackupIndex {
+  std::string id;  // Tells it from other backups with the same URL. Empty until an agent gives one.
+  std::set<RoundId> sealed;
+  Widenings widenings;
+};
+
+Task<BackupIndex> ReadIndex(ObjectStore& store);
+
+// A round's second seal, which outlasts the loss of the newest objects among the manifests.
+std::string IndexSealName(const RoundId& round);
+Task<> StoreWidening(ObjectStore& store, ChainId chain, Position at);
+
+// Names the backup's hold on a cluster. Gives the backup an id, if it has none.
+Task<uint64_t> HoldOf(ObjectStore& store);
+
+}  // namespace harbor
