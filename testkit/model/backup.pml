@@ -15,6 +15,16 @@
  * whole:     a client sees only logs that all stand at one point
  * harmless:  production is not deposed
  *
+ * With DEFAULT: two logs are mirrored until the link is cut, and the standby may then be promoted.
+ * Agents at either site store one log at a time, in any order, so they may be killed anywhere.
+ *
+ * covered:   the default restore has what each successful run found, less what was given up
+ *
+ * With PRUNE: time passes, the clocks may be behind, and either of two logs may get a second base.
+ * Any chain may be damaged.
+ *
+ * kept:      once a prune has dropped a chain, each time that it was to keep is sound in both logs
+ *
  * Each of these weakenings must fail:
  *   MANIFEST_FIRST  the manifest is stored before its pack
  *   CLOCK_STAMP     a round's stamp is the agent's clock alone
@@ -27,11 +37,131 @@
  *   OWN_LOGS        with RESTORE: an agent looks only at its own log before it finishes
  *   PLAIN_STANDBY   with RESTORE: a loaded log serves reads
  *   SAME_FOUNDER    with RESTORE: the cluster stays in the backup's history
+ *   BY_DATE         with DEFAULT: the later end wins, whatever its reign
+ *   FORGET_STOP     with DEFAULT: a log that grows undoes the stop of all
+ *   DATE_ONLY       with PRUNE: a base is as old as its date says
+ *   HEIRS_ONLY      with PRUNE: only chains that take another's place are read back
  */
 
 bool intact = true, exact = true, held = true, roomy = true, whole = true, harmless = true;
+bool covered = true, kept = true;
 
-#ifndef RESTORE
+#if defined(DEFAULT)
+
+#define TIME 3
+#define Min(a, b) (a < b -> a : b)
+#define Moment(reign) Min(stored[2 * reign], stored[2 * reign + 1])
+#define Survives(log) (reign == run_reign -> found[log] : Min(found[log], standby[log]))
+
+/* Each log has an entry at each time. `stored` is by reign, and then by log. */
+byte now, standby[2], stored[4], stop[2], found[2];
+bool is_promoted, has_stop, has_run, run_reign;
+
+inline Store(index, end) {
+  end > stored[index] ->
+#ifdef FORGET_STOP
+  has_stop = false;
+#endif
+  stored[index] = end
+}
+
+inline Succeed(reign, zero, one) {
+  has_run = true;
+  run_reign = reign;
+  found[0] = zero;
+  found[1] = one
+}
+
+active [2] proctype Log() {
+  do
+  :: atomic { now < TIME -> now++ }
+  :: atomic { !is_promoted -> standby[_pid] = now }
+  :: is_promoted = true
+  :: atomic { Store(_pid, standby[_pid]) }
+  :: atomic { Store(_pid, now) }
+  :: atomic { is_promoted && now > stored[2 + _pid] -> Store(2 + _pid, now) }
+  od
+}
+
+/* Any one of the successful runs is remembered. */
+active proctype Runs() {
+  do
+  :: atomic { Moment(0) > 0 && Moment(1) == 0 -> Succeed(0, Moment(0), Moment(0)) }
+  :: atomic { Moment(1) > standby[0] && Moment(1) > standby[1] -> Succeed(1, Moment(1), Moment(1)) }
+  :: atomic {
+       !is_promoted && stored[0] == standby[0] && stored[1] == standby[1] ->
+       has_stop = true;
+       stop[0] = stored[0];
+       stop[1] = stored[1];
+       if :: Succeed(0, stop[0], stop[1]) :: skip fi
+     }
+  od
+}
+
+active proctype Restore() {
+  byte point[2];
+  bool reign;
+  atomic {
+    has_run ->
+    reign = Moment(1) > standby[0] && Moment(1) > standby[1];
+#ifdef BY_DATE
+    reign = reign && Moment(1) >= Moment(0);
+#endif
+    point[0] = Moment(reign);
+    point[1] = point[0];
+    if
+    :: !reign && has_stop && (stop[0] > point[0] || stop[1] > point[1]) ->
+       point[0] = stop[0];
+       point[1] = stop[1]
+    :: else
+    fi;
+    covered = reign >= run_reign && point[0] >= Survives(0) && point[1] >= Survives(1);
+    assert(covered)
+  }
+}
+
+#elif defined(PRUNE)
+
+#define START  3
+#define TIME   7
+#define KEEP   2
+#define BEHIND 3
+#ifdef DATE_ONLY
+#define Drops(log) (base[log] > 0 && date[log] + KEEP <= now - behind)
+#else
+#define Drops(log) (base[log] > 0 && date[log] + KEEP <= now - behind && base[log] + KEEP <= now)
+#endif
+#ifdef HEIRS_ONLY
+#define ReadsBack(log) (!Drops(log) || !new_damaged[log])
+#else
+#define ReadsBack(log) (!new_damaged[log] && (Drops(log) || !old_damaged[log]))
+#endif
+#define NeedsOld(log) (base[log] == 0 || base[log] + KEEP > now)
+#define Keeps(log) (!new_damaged[log] && (!NeedsOld(log) || (!Drops(log) && !old_damaged[log])))
+
+/* `base` is the true time of a log's second base, or 0. */
+byte now = START, behind, base[2], date[2];
+bool old_damaged[2], new_damaged[2];
+
+active [2] proctype Log() {
+  do
+  :: atomic { now < TIME -> now++ }
+  :: behind = BEHIND - behind
+  :: atomic { base[_pid] == 0 -> base[_pid] = now; date[_pid] = now - behind }
+  :: old_damaged[_pid] = true
+  :: atomic { base[_pid] > 0 -> new_damaged[_pid] = true }
+  od
+}
+
+active proctype Pruner() {
+  atomic {
+    (Drops(0) || Drops(1)) && ReadsBack(0) && ReadsBack(1) ->
+    kept = Keeps(0) && Keeps(1);
+    assert(kept)
+  }
+}
+
+#elif !defined(RESTORE)
 
 #define ENTRIES 3
 #define ROOM    2

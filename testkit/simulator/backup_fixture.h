@@ -17,6 +17,11 @@ inline Plan WithNewSite(Plan plan = TwoLogs()) {
   return plan;
 }
 
+// Kills the command then, unless it has ended.
+inline Task<> LiveFor(Duration life, Task<> command) {
+  std::ignore = co_await Try(FirstOf(std::move(command), Pause(life)));
+}
+
 class Backups : public Pasts {
  public:
   explicit Backups(Plan plan = WithNewSite(), uint64_t seed = 1) : Pasts(std::move(plan), seed) {

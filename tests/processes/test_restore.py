@@ -86,6 +86,23 @@ def test_a_restore_that_is_stopped_leaves_no_hidden_branch_and_can_be_finished(p
     assert json.loads(pair.run("dr", "branch", "list", "--json").stdout) == []
 
 
+def test_with_json_the_undo_time_is_told_before_the_first_write(pair):
+    client = pair.client("primary")
+    client.call("SET", "told", "good")
+    at = mark()
+    client.call("SET", "told", "bad")
+    command = pair.cluster("primary").command("restore", "--from", "dr", "--at", at, "--yes",
+                                              "--json")
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as running:
+        undo_at = next(line for line in running.stderr if "To undo" in line).split()[-1]
+        running.terminate()
+        running.stderr.read()
+    restore(pair, at)
+    assert client.call("GET", "told") == b"good"
+    restore(pair, undo_at)
+    assert client.call("GET", "told") == b"bad"
+
+
 def test_a_secure_site_restores_from_its_own_history_with_no_password(init_site, tmp_path):
     site = init_site("east", "--role", "primary", "--nodes", 3, "--code", "3x", "--secure")
     (tmp_path / "password").write_text("secret\n")

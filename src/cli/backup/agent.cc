@@ -121,8 +121,11 @@ class Agent {
     const auto behind = [this] {
       // One that stands still while others move is only late.
       if (!SomeLogMoves()) return std::vector<LogId>();
-      return copier_.settling().Behind(LogsWhere(std::bind_front(&Agent::Growing, this)),
-                                       has_all_logs_ ? 0s : kHeartbeat);
+      std::map<LogId, LogPoint> bases;
+      for (const LogId log : LogsWhere(std::bind_front(&Agent::Growing, this))) {
+        bases[log] = Growing(log)->base.ready;
+      }
+      return copier_.settling().Behind(bases, has_all_logs_ ? 0s : kHeartbeat);
     };
     Result<> copied = co_await CopyEntries();
     copier_.settling().Begin();
@@ -143,6 +146,7 @@ class Agent {
   }
 
   Task<> CopyAll() {
+    co_await writer_.EndBrokenChains();
     Result<> outcome = co_await CopyEntries();
     for (int pass = 0; pass < kMostPasses; ++pass) {
       Result<> bases = Done{};
@@ -175,6 +179,7 @@ class Agent {
     for (Instant look_at = Now() + every_;; co_await Sleep(every_)) {
       if (const Instant began = Now(); began >= look_at) {
         co_await writer_.SaveAndLook();
+        co_await writer_.EndBrokenChains();
         look_at = Now() + 20 * (Now() - began);  // A large backup takes long to list.
       }
       if (!NeedingBases().empty()) {

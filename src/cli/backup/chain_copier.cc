@@ -168,7 +168,8 @@ Task<> ChainCopier::Grow(LogId log, RoundId began) {
     const Applied last{read->chunks.back().last, read->chunks.back().last_time_ms};
     const NewPart part = co_await Prepare(std::move(read->chunks), last);
     if (!IsAsItWas(log, chain)) continue;
-    if (&chains.at(began) == Newest(log)) settling_.Note(log, read->term, first_ms, last.time_ms);
+    if (&chains.at(began) == Newest(log))
+      settling_.Note(log, chain.base.ready, read->term, first_ms, last.time_ms);
     std::vector<Term> terms;
     if (read->term.id != chain.end.term) terms.push_back(read->term);
     chain.Reach(read->term, last);

@@ -9,8 +9,8 @@ namespace {
 constexpr int64_t kTogetherMs = 60'000;
 
 auto ProgressOf(const Chain& chain) {
-  return std::tuple(RankOfEnd(chain), chain.base.next_row.empty(), BytesView(chain.base.next_row),
-                    chain.stage, chain.is_still);
+  return std::tuple(chain.IsWhole(), RankOfEnd(chain), chain.base.next_row.empty(),
+                    BytesView(chain.base.next_row), chain.stage, chain.is_still);
 }
 
 // The union of their spans, in order.
@@ -210,8 +210,10 @@ Task<> ReadChainsThrough(ObjectStore& store, RoundId last, BackupContents& conte
 
 Task<BackupContents> ReadContents(ObjectStore& store) {
   BackupIndex index = co_await ReadIndex(store);
-  BackupContents contents{.rounds = std::move(index.sealed),
-                          .widenings = std::move(index.widenings)};
+  BackupContents contents{.widenings = std::move(index.widenings)};
+  for (const RoundId& round : std::views::keys(index.sealed)) {
+    contents.rounds.insert(round);
+  }
   for (const auto& [name, size] : co_await store.List(kManifestFolder)) {
     const std::optional<RoundId> round = RoundOf(name);
     if (round && (name == ManifestName(*round) || name == SealName(*round))) {

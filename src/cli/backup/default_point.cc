@@ -26,7 +26,7 @@ class DefaultSearch {
       co_await Consider(std::move(more));
     }
     co_await LookBack();
-    if (MayImprove()) co_await Consider(TrailsOf(overruled_, logs_));
+    if (!overruled_.empty()) co_await Consider(std::exchange(overruled_, {}));
     if (stop_ && Lacks(*stop_)) co_return co_await EndsOf(*stop_);
     if (moment_.empty()) throw Error(Fault::kNotFound, contents_.WhyNotRestorable());
     DefaultPoint point;
@@ -106,14 +106,24 @@ class DefaultSearch {
     }
   }
 
-  // Accounts of a chain in a reign that another account of it has left.
+  // Two agents may take one chain into different reigns, or each finish its base.
   void NoteOverruled(const Chains& accounts) {
-    for (const auto& [log, chains] : accounts) {
-      const auto& known = contents_.chains.at(log);
-      for (const auto& [began, chain] : chains) {
-        const bool is_left = known.contains(began) && known.at(began).reign.Supersedes(chain.reign);
-        if (is_left && chain.IsWhole()) MergeChains(overruled_, {{log, {{began, chain}}}}, logs_);
+    for (Trail& account : TrailsOf(accounts)) {
+      const Chain& chain = account.chain;
+      const auto has_it = [&](const Chain& other) {
+        return other.began == chain.began && other.reign == chain.reign &&
+               other.base.ready.position <= chain.base.ready.position &&
+               other.end.position >= chain.end.position;
+      };
+      const auto is_noted = [&](const Trail& one) {
+        return one.log == account.log && has_it(one.chain);
+      };
+      if (!chain.IsWhole() || !Lacks(account.log, chain) ||
+          std::ranges::any_of(std::views::values(contents_.chains.at(account.log)), has_it) ||
+          std::ranges::any_of(overruled_, is_noted)) {
+        continue;
       }
+      overruled_.push_back(std::move(account));
     }
   }
 
@@ -138,7 +148,7 @@ class DefaultSearch {
   Chains untried_;
   std::vector<Trail> trails_;
   std::vector<TrailCut> moment_;  // The latest of those.
-  Chains overruled_;
+  std::vector<Trail> overruled_;
   std::optional<BackupContents> stop_;  // The furthest at which all logs had stopped together.
 };
 

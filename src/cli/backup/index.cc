@@ -10,13 +10,15 @@ namespace harbor {
 Task<BackupIndex> ReadIndex(ObjectStore& store) {
   static const std::regex kId(R"(\w+/\d{14}-[0-9a-f]{16}\.id)");
   static const std::regex kWidening(R"([^.]+\.(\d{1,5})\.(\d{1,19})\.[0-9a-f]{16}\.widened)");
+  static const std::regex kSeal(R"([^.]+\.(\d{1,19})\.(\d{1,19})\.seal)");
   BackupIndex index;
   for (const auto& [name, size] : co_await store.List(kIndexFolder)) {
     if (index.id.empty() && std::regex_match(name, kId)) index.id = name;
     const std::optional<RoundId> round = RoundOf(name);
     if (!round) continue;
-    if (name == IndexSealName(*round)) index.sealed.insert(*round);
-    if (std::smatch part; std::regex_match(name, part, kWidening)) {
+    if (std::smatch part; std::regex_match(name, part, kSeal)) {
+      index.sealed[*round] = {std::stoull(part[1]), std::stoull(part[2])};
+    } else if (std::regex_match(name, part, kWidening)) {
       const ChainId chain{static_cast<LogId>(std::stoul(part[1])), *round};
       Position& at = index.widenings.try_emplace(chain, UINT64_MAX).first->second;
       at = std::min<Position>(at, std::stoull(part[2]));
@@ -25,8 +27,20 @@ Task<BackupIndex> ReadIndex(ObjectStore& store) {
   co_return index;
 }
 
-std::string IndexSealName(const RoundId& round) {
-  return fmt::format("{}/{}.seal", kIndexFolder, RoundText(round));
+RoundSum SumOf(const BackupManifest& manifest, uint64_t manifest_bytes) {
+  RoundSum sum{manifest_bytes};
+  for (const auto& [chain, link] : manifest.links) {
+    if (link.previous) sum.previous_stamp = std::max(sum.previous_stamp, link.previous->stamp);
+    for (const PartPlace& part : link.parts) {
+      sum.bytes += part.size;
+    }
+  }
+  return sum;
+}
+
+std::string IndexSealName(const RoundId& round, RoundSum sum) {
+  return fmt::format("{}/{}.{}.{}.seal", kIndexFolder, RoundText(round), sum.bytes,
+                     sum.previous_stamp);
 }
 
 Task<> StoreWidening(ObjectStore& store, ChainId chain, Position at) {

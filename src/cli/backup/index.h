@@ -18,16 +18,24 @@ inline const std::string kIndexFolder = "index";
 // Invariant: nothing that the chain got from that copy is restored.
 using Widenings = std::map<ChainId, Position>;
 
+// What a listing of a round must show.
+struct RoundSum {
+  uint64_t bytes = 0;           // Of its manifest and its packs.
+  uint64_t previous_stamp = 0;  // Of the latest round that it links to, or 0.
+};
+
+RoundSum SumOf(const BackupManifest& manifest, uint64_t manifest_bytes);
+
 struct BackupIndex {
   std::string id;  // Tells it from other backups with the same URL. Empty until an agent gives one.
-  std::set<RoundId> sealed;
+  std::map<RoundId, RoundSum> sealed;
   Widenings widenings;
 };
 
 Task<BackupIndex> ReadIndex(ObjectStore& store);
 
 // A round's second seal, which outlasts the loss of the newest objects among the manifests.
-std::string IndexSealName(const RoundId& round);
+std::string IndexSealName(const RoundId& round, RoundSum sum);
 Task<> StoreWidening(ObjectStore& store, ChainId chain, Position at);
 
 // Names the backup's hold on a cluster. Gives the backup an id, if it has none.

@@ -151,10 +151,10 @@ class Restorer {
     std::optional<FoundPoint> latest;
     for (Trail& trail : trails) {
       const RestorePoint::Log& goal = point.logs[Raw(trail.log)];
-      if (trail.Has(goal.end)) continue;
+      if (trail.Gives(goal.end)) continue;
       if (!latest) latest = co_await FindRestorePoint(store_, contents_, {}, progress_);
       trail = latest.value().trails[Raw(trail.log)];
-      if (trail.chain.began != goal.chain || !trail.Has(goal.end)) fail_for(trail.log);
+      if (trail.chain.began != goal.chain || !trail.Gives(goal.end)) fail_for(trail.log);
     }
     co_return trails;
   }

@@ -77,24 +77,17 @@ Task<> RoundWriter::SaveAndLook() {
     Fail(Fault::kRefused, "{} holds a backup of other data, from the cluster {}; give another URL",
          store_.url(), news.source->name);
   }
-  Chains stored = co_await Start(scope_, EndRound(news)).Get();
-  MergeChains(stored, news.chains, round().logs);
-  co_await EndChainsWithoutStart(stored, std::move(news.rounds));
+  co_await Start(scope_, EndRound(std::move(news))).Get();
 }
 
-// Otherwise an agent whose store was emptied or unmounted would go on adding to nothing.
-Task<> RoundWriter::EndChainsWithoutStart(const Chains& stored, std::set<RoundId> checked) {
-  for (const auto& chains : std::views::values(stored)) {
-    for (const auto& [began, chain] : chains) {
-      if (chain.stage == Chain::Stage::kEnded || !checked.insert(began).second) continue;
-      const std::string name = ManifestName(began);
-      if (!(co_await Try(store_.Get(name, ObjectRange{0, 1}))).Is(Fault::kNotFound)) continue;
-      spdlog::warn("{} is gone, so the chains that began there end", name);
-      for (auto& [log, own] : chains_) {
-        if (own.contains(began)) own.at(began).stage = Chain::Stage::kEnded;
-      }
-      has_changed_ = true;
-    }
+Task<> RoundWriter::EndBrokenChains() {
+  std::set<std::string> told;
+  for (const auto& [id, damage] : co_await losses_.Find(co_await Save())) {
+    const auto& [log, began] = id;
+    if (!chains_.at(log).contains(began)) continue;
+    if (told.insert(damage).second) spdlog::warn("{}, so the chains that need it end", damage);
+    chains_.at(log).at(began).stage = Chain::Stage::kEnded;
+    has_changed_ = true;
   }
 }
 
@@ -132,15 +125,17 @@ void RoundWriter::Learn(const BackupContents& news) {
 
 Task<> RoundWriter::Store(BackupManifest manifest) {
   const RoundId id = manifest.round;
+  RoundSum sum = SumOf(manifest, 0);
   Bytes object =
       co_await Blocking([manifest = std::move(manifest)] { return WrapRecord(Pack(manifest)); });
+  sum.bytes += object.size();
   while (uploads_.contains(id.stamp)) {
     co_await uploaded_.Wait();
   }
   *health_;
   co_await store_.Put(ManifestName(id), std::move(object));
   co_await store_.Put(SealName(id), "");
-  co_await store_.Put(IndexSealName(id), "");
+  co_await store_.Put(IndexSealName(id, sum), "");
 }
 
 }  // namespace harbor

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cli/backup/contents.h"
+#include "cli/backup/loss_finder.h"
 
 namespace harbor {
 
@@ -40,16 +40,18 @@ class RoundWriter {
   // Saves, and takes in what other agents have stored or pruned. Throws kRefused if that is of
   // another history.
   Task<> SaveAndLook();
+  // Saves, and ends the chains of which the store has lost something.
+  Task<> EndBrokenChains();
 
  private:
   Task<Chains> EndRound(std::optional<BackupContents> news);
   void Learn(const BackupContents& news);
-  Task<> EndChainsWithoutStart(const Chains& stored, std::set<RoundId> checked);
   void SendPack();
   Task<> Upload(uint64_t stamp, std::string name, Bytes pack);
   Task<> Store(BackupManifest manifest);
 
   ObjectStore& store_;
+  LossFinder losses_{store_};
   Chains chains_;
   Widenings widenings_;
   BackupManifest open_;  // Without its chains.

@@ -1,5 +1,7 @@
 #include "cli/backup/settling.h"
 
+#include <ranges>
+
 #include "log/format/step_back.h"
 
 namespace harbor {
@@ -12,9 +14,9 @@ bool FollowOneClock(const Term& one, const Term& other) {
 
 }  // namespace
 
-void Settling::Note(LogId log, const Term& term, WallMs first_ms, WallMs last_ms) {
+void Settling::Note(LogId log, LogPoint base, const Term& term, WallMs first_ms, WallMs last_ms) {
   Tail& tail = tails_[log];
-  if (tail.term.id != term.id) tail = {term, first_ms};
+  if (tail.base != base || tail.term.id != term.id) tail = {base, term, first_ms};
   tail.end_ms = std::max(tail.end_ms, last_ms);
 }
 
@@ -24,11 +26,16 @@ void Settling::Begin() {
   }
 }
 
-std::vector<LogId> Settling::Behind(std::vector<LogId> logs, Duration later) const {
+std::vector<LogId> Settling::Behind(const std::map<LogId, LogPoint>& bases, Duration later) const {
+  const auto has_tail = [&](LogId log) {
+    return tails_.contains(log) && tails_.at(log).base == bases.at(log);
+  };
+  std::vector<LogId> logs;
+  std::ranges::copy(std::views::keys(bases), std::back_inserter(logs));
   WallMs goal_ms = INT64_MIN;
   const Term* clock = nullptr;
   for (const LogId log : logs) {
-    if (!tails_.contains(log)) continue;
+    if (!has_tail(log)) continue;
     const Tail& tail = tails_.at(log);
     if (clock == nullptr) clock = &tail.term;
     if (!FollowOneClock(*clock, tail.term)) return logs;
@@ -36,7 +43,7 @@ std::vector<LogId> Settling::Behind(std::vector<LogId> logs, Duration later) con
         std::max(goal_ms, tail.term.DateOf(tail.since_ms) + later / 1ms + 2 * Chain::kMarginMs);
   }
   std::erase_if(logs, [&](LogId log) {
-    return tails_.contains(log) && tails_.at(log).term.DateOf(tails_.at(log).end_ms) >= goal_ms;
+    return has_tail(log) && tails_.at(log).term.DateOf(tails_.at(log).end_ms) >= goal_ms;
   });
   return logs;
 }

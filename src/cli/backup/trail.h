@@ -25,6 +25,10 @@ struct Trail {
   std::string source;                   // The cluster that its last part came from.
   Position exact_through = UINT64_MAX;  // Less only if it is among the Widenings.
 
+  bool Gives(LogPoint state) const {
+    return state.position >= chain.base.ready.position && Has(state);
+  }
+  // Whether that entry is in its history.
   bool Has(LogPoint point) const {
     return point.position <= chain.end.position && history.Has(point.position, point.term);
   }

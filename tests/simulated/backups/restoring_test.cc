@@ -145,6 +145,24 @@ TEST(RestoringBackups, DeadlinesThatHaveComeSinceAwaitTheOperatorsWord) {
   }
 }
 
+TEST(RestoringBackups, AKeyThatExpiredWhileThereWasNoPrimaryStaysExpired) {
+  Backups run;
+  run.Must(run.BackUp());
+  run.SetFor(run.primary(), "token", 10s);
+  run.SetFor(run.primary(), "session", 1min);
+  run.RunFor(1s);
+  run.world().fabric().Cut("primary", "dr");
+  run.RunFor(12s);
+  const WallMs date_ms = WallNow();
+  run.RunFor(1s);
+  run.verbs.Complete("promote", [&] { return run.verbs.Promote(run.dr(), false); });
+  run.Must(run.BackUp());
+  run.Must(run.Restore({{date_ms}}));
+  EXPECT_TRUE(run.Has(run.fresh(), "session"));
+  ASSERT_TRUE(run.SettleOutage(run.fresh(), 0).ok());
+  EXPECT_FALSE(run.Has(run.fresh(), "token"));
+}
+
 TEST(RestoringBackups, AFilteredCopyComesBackAsOneThatWasPromoted) {
   Plan plan = WithNewSite();
   plan.sites[1].filter = plan.sites[2].filter = {{"a"}};

@@ -75,6 +75,82 @@ TEST(DamagedBackups, ANewBaseAndAPruneLeaveTheDamageBehind) {
   run.Must(run.Verify());
 }
 
+TEST(DamagedBackups, TheNewestManifestIsMissedThoughItsSealIsLostToo) {
+  Backups run;
+  run.Must(run.BackUp());
+  run.Must(run.BackUp());
+  const RoundId newest = *run.Contents().rounds.rbegin();
+  run.store.objects.erase(ManifestName(newest));
+  run.store.objects.erase(SealName(newest));
+  EXPECT_TRUE(FailedWith(run.Attempt(run.Verify()), Fault::kCorrupt, ManifestName(newest)));
+  EXPECT_TRUE(FailedWith(run.Attempt(run.Restore()), Fault::kCorrupt, ManifestName(newest)));
+}
+
+TEST(DamagedBackups, ARunTakesNewBasesOnceTheStoreHasLostSomething) {
+  // Of these, "/" is all of a round's objects.
+  for (const std::string lost : {"packs/", ".manifest", "/"}) {
+    Backups run;
+    for (int round = 0; round < 3; ++round) {
+      run.Must(run.BackUp());
+    }
+    const RoundId second = *std::next(run.Contents().rounds.begin());
+    std::erase_if(run.store.objects, [&](const auto& object) {
+      return RoundOf(object.first) == second && object.first.find(lost) != std::string::npos;
+    });
+    const std::vector<Position> written = run.WriteToAll();
+    run.Must(run.BackUp());
+    ASSERT_TRUE(run.Attempt(run.Restore()).ok()) << lost;
+    run.ExpectRestored(written);
+  }
+}
+
+TEST(DamagedBackups, ARunOnASoundOneReadsFewObjectsAndOutlastsWrongListings) {
+  Backups run;
+  for (int round = 0; round < 10; ++round) {
+    run.Must(run.BackUp());
+  }
+  int gets = 0;
+  run.store.before = [&](std::string_view call, auto) { gets += call == "get"; };
+  run.Must(run.BackUp());
+  EXPECT_EQ(gets, 2);
+  run.store.hides = [](const std::string& name) { return name.starts_with(kPackFolder); };
+  run.Must(run.BackUp());
+  EXPECT_EQ(run.ChainsOf(Scenario::kLog), 1);
+}
+
+// A pack stays until all of its logs are pruned, and later manifests leave pruned chains out.
+TEST(DamagedBackups, WhatVerifyPassesOverIsNeededByNoRestore) {
+  Backups run;
+  run.Must(run.BackUp());
+  run.Must(run.BackUp({.logs = LogRange{1, 1}, .new_base_after = 0s}));
+  run.Must(run.BackUp());
+  const BackupContents before = run.Contents();
+  const Trail dropped =
+      run.Attempt(FollowTrails(run.store, before,
+                               {{LogId{1}, before.chains.at(LogId{1}).begin()->second}},
+                               run.progress))
+          ->at(0);
+  run.Must(run.Prune(0s));
+  const std::vector<Position> written = run.WriteToAll();
+  run.Must(run.BackUp());
+  run.store.objects.at(dropped.rows[0].object()).at(dropped.rows[0].place.offset) ^= 1;
+  run.store.objects.erase(run.Contents().prunings.at(0));
+  EXPECT_EQ(run.ChainsOf(LogId{1}), 1);
+  run.Must(run.Verify());
+  run.Must(run.Restore());
+  run.ExpectRestored(written);
+}
+
+TEST(DamagedBackups, FilesThatACopyLeavesBesideTheObjectsAreNoDamage) {
+  Backups run;
+  TakeTwoBases(run);
+  run.Must(run.Prune(0s));
+  for (const auto& [name, object] : Objects(run.store.objects)) {
+    run.store.objects[std::string(name).insert(name.find('/') + 1, "._")] = "stray";
+  }
+  run.Must(run.Verify());
+}
+
 TEST(PruningBackups, ItKeepsWhatIsAskedForAndMayBeKilled) {
   Backups run;
   const auto marks = TakeTwoBases(run);
@@ -102,9 +178,7 @@ TEST(PruningBackups, NoFailedEmptyOrPartialListingCostsTheLatestTime) {
   TakeTwoBases(run);
   const Objects all = run.store.objects;
   const WallMs latest_ms = run.Contents().Restorable().back().through_ms;
-  run.store.hides = [](const std::string& name) {
-    return name.starts_with(kManifestFolder) || name.starts_with(kIndexFolder);
-  };
+  run.store.hides = [](const std::string& name) { return !name.starts_with(kPackFolder); };
   EXPECT_TRUE(run.Attempt(run.Prune(0s)).Is(Fault::kNotFound));
   run.store.hides = nullptr;
   for (const std::string& folder : {kManifestFolder, kPackFolder, kPruningFolder}) {
@@ -133,6 +207,42 @@ TEST(PruningBackups, ADamagedBaseReplacesNothing) {
   const Objects all = run.store.objects;
   EXPECT_TRUE(FailedWith(run.Attempt(run.Prune(0s)), Fault::kCorrupt, name));
   EXPECT_EQ(run.store.objects, all);
+}
+
+TEST(PruningBackups, DamageInALogThatDropsNothingStopsItToo) {
+  Backups run;
+  run.Must(run.BackUp());
+  run.Must(run.BackUp({.logs = LogRange{1, 1}}));
+  const std::string name = run.store.objects.rbegin()->first;
+  run.Must(run.BackUp({.logs = LogRange{0, 0}, .new_base_after = 0s}));
+  run.Must(run.BackUp());
+  run.store.objects.erase(name);
+  const Objects all = run.store.objects;
+  EXPECT_TRUE(FailedWith(run.Attempt(run.Prune(0s)), Fault::kCorrupt, name));
+  EXPECT_TRUE(run.store.objects == all);
+}
+
+TEST(PruningBackups, ClocksThatWereBehindAgeNoBaseAndListNoTimes) {
+  Backups run;
+  run.Must(run.BackUp());
+  const Backups::Mark mark = run.Change(run.primary());
+  for (const Duration skew : {-960h, 0h}) {
+    Backups::Skew(run.primary(), skew);
+    Backups::Skew(run.dr(), skew);
+    run.RunFor(kNtpWait);
+    run.Must(run.BackUp());
+    const std::vector<DateSpan> spans = run.Contents().Restorable();
+    const auto is_listed = [&](WallMs date_ms) {
+      return std::ranges::any_of(spans, [&](const DateSpan& span) {
+        return span.from_ms <= date_ms && date_ms <= span.through_ms;
+      });
+    };
+    EXPECT_TRUE(is_listed(mark.date_ms));
+    EXPECT_FALSE(is_listed(mark.date_ms - 24h / 1ms));
+  }
+  run.Must(run.Prune(720h));
+  run.Must(run.Restore({{mark.date_ms}}));
+  EXPECT_EQ(run.ValueAt(run.fresh()), mark.value);
 }
 
 TEST(PruningBackups, ARestoreUnderWayEndsExactOrServesNothing) {

@@ -31,10 +31,6 @@ Task<> DrawAgent(Backups& run) {
   return rng.Chance(0.5) ? run.BackUp(options) : run.Follow(options);
 }
 
-Task<> LiveFor(Duration life, Task<> command) {
-  std::ignore = co_await Try(FirstOf(std::move(command), Pause(life)));
-}
-
 void TellStory(uint64_t seed) {
   sim::Rng draw(seed);
   Backups run(DrawSites(draw), seed);

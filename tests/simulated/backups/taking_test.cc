@@ -28,6 +28,36 @@ TEST(TakingBackups, ALaterRunStoresOnlyTheEntriesThatWereHeldForIt) {
   EXPECT_EQ(run.ValueAt(run.fresh()), marks[1].value);
 }
 
+TEST(TakingBackups, TwoWithOneUrlInTwoStoresHaveAHoldEach) {
+  Backups run;
+  Backups::Keep(run.dr(), 0s);
+  run.Must(run.BackUp());
+  const Backups::Mark mark = run.Change(run.primary());
+  const auto first_store = std::exchange(run.store.objects, {});
+  run.Must(run.BackUp());
+  run.TrimAll(run.dr());
+  run.Must(run.BackUp());
+  run.store.objects = first_store;
+  run.Must(run.BackUp());
+  run.Must(run.Restore({{mark.date_ms}}));
+  EXPECT_EQ(run.ValueAt(run.fresh()), mark.value);
+}
+
+TEST(TakingBackups, AReplyThatSkipsEntriesFailsTheRun) {
+  Backups run;
+  run.Must(run.BackUp());
+  run.WriteToAll();
+  run.intercept = [](const Scenario::Message& message) {
+    if (message.method == ReadNewEntries::kMethod && message.reply != nullptr) {
+      auto reply = Unpack<NewEntries>(**message.reply);
+      ++reply.chunks.at(0).first;
+      *message.reply = Pack(reply);
+    }
+    return Scenario::Fate{};
+  };
+  EXPECT_TRUE(FailedWith(run.Attempt(run.BackUp()), Fault::kCorrupt, "other entries"));
+}
+
 TEST(TakingBackups, AnAgentMayBeKilledBeforeAnyObject) {
   Backups run;
   Backups::Keep(run.dr(), 0s);

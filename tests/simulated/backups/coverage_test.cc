@@ -1,0 +1,160 @@
+// What a successful run covered stays in the default restore, whatever other runs do.
+
+#include "cli/backup/round_writer.h"
+#include "log/format/step_back.h"
+#include "testkit/simulator/backup_fixture.h"
+
+namespace harbor::simulate {
+namespace {
+
+// As a run does that is killed after its first log.
+void StoreOnlyLogZero(Backups& run) {
+  run.Must(LiveFor(4s, run.Follow({.logs = LogRange{0, 0}, .every = 1s})));
+}
+
+void PromoteDr(Backups& run) {
+  run.world().fabric().Cut("primary", "dr");
+  run.verbs.Complete("promote", [&] { return run.verbs.Promote(run.dr(), false); });
+}
+
+// Runs the second as if it had begun with the first, so that neither knows of the other.
+void RunUnaware(Backups& run, Task<> first, const std::function<void()>& second) {
+  auto objects = run.store.objects;
+  run.Must(std::move(first));
+  std::swap(objects, run.store.objects);
+  second();
+  run.store.objects.merge(objects);
+}
+
+TEST(CoveredWrites, ALaterReignWinsOverALaterDate) {
+  Backups run;
+  run.Must(run.BackUpFrom(run.primary()));
+  PromoteDr(run);
+  run.Write(50);
+  run.Must(run.BackUpFrom(run.primary()));
+  const Backups::Mark kept = run.Change(run.dr());
+  RunUnaware(run, run.BackUp(),
+             [&] { run.Must(run.BackUpFrom(run.primary(), {.new_base_after = 0s})); });
+  EXPECT_TRUE(FailedWith(run.Attempt(run.BackUpFrom(run.primary())), Fault::kRefused, "promotion"));
+  run.Must(run.Prune(0s));
+  run.ExpectEntriesOf(run.dr());
+  run.Must(run.Restore());
+  EXPECT_EQ(run.restored.point.source.name, "dr");
+  EXPECT_EQ(run.ValueAt(run.fresh()), kept.value);
+}
+
+TEST(CoveredWrites, ARunThatALaterReignOvertakesFails) {
+  Backups run;
+  run.Must(run.BackUpFrom(run.primary()));
+  PromoteDr(run);
+  run.Change(run.primary(), 10'000);
+  const Future<> deposed =
+      Start(run.commands, run.BackUpFrom(run.primary(), {.bytes_per_second = 1000}));
+  run.Must(run.BackUp());
+  EXPECT_TRUE(FailedWith(run.Attempt(deposed.Get()), Fault::kRefused, "promotion"));
+}
+
+TEST(CoveredWrites, ThoseOfAStoppedStandbyStayUntilAMomentHasThem) {
+  for (const bool is_first_run : {false, true}) {
+    Backups run;
+    if (!is_first_run) run.Must(run.BackUp());
+    const std::vector<Position> written = run.WriteToAll();
+    run.world().fabric().Cut("primary", "dr");
+    run.Must(run.BackUp());
+    PromoteDr(run);
+    StoreOnlyLogZero(run);
+    run.Must(run.Prune(0s));
+    run.Must(run.Restore({.logs = LogRange{1, 1}}));
+    run.Must(run.Restore());
+    run.ExpectRestored(written);
+  }
+}
+
+TEST(CoveredWrites, ThoseOfTheOldPrimaryStayUntilAllLogsHavePassedThePromotion) {
+  Backups run;
+  run.Must(run.BackUpFrom(run.primary()));
+  const std::vector<Position> written = run.WriteToAll();
+  PromoteDr(run);
+  RunUnaware(run, run.BackUpFrom(run.primary()), [&] { StoreOnlyLogZero(run); });
+  run.Must(run.Verify());
+  run.Must(run.Restore({.logs = LogRange{1, 1}}));
+  run.Must(run.Restore());
+  run.ExpectRestored(written);
+}
+
+TEST(CoveredWrites, TheyStayThoughAnotherAgentFinishesTheSameBaseLater) {
+  Backups run;
+  const std::vector<Position> written = run.WriteToAll(40);
+  run.Must(LiveFor(3s, run.BackUp({.every = 200ms, .bytes_per_second = 200})));
+  RunUnaware(run, run.BackUp(), [&] {
+    run.RunFor(5s);
+    StoreOnlyLogZero(run);
+  });
+  ASSERT_EQ(run.ChainsOf(Scenario::kLog), 1);
+  run.Must(run.Restore({.logs = LogRange{1, 1}}));
+  run.Must(run.Restore());
+  run.ExpectRestored(written);
+}
+
+Plan WithFilteredDr() {
+  Plan plan = WithNewSite();
+  plan.sites[1].filter = {{"a"}};
+  return plan;
+}
+
+TEST(CoveredWrites, NoChainGoesOnFromAFilteredCopyThatIsPromoted) {
+  Backups run(WithFilteredDr());
+  run.Must(run.BackUpFrom(run.primary()));
+  run.WriteToAll();
+  const Position end = run.Contents().Furthest(Scenario::kLog)->end.position;
+  PromoteDr(run);
+  run.RunFor(2s);
+  run.Must(run.BackUp());
+  EXPECT_EQ(run.ChainsOf(Scenario::kLog), 2);
+  EXPECT_EQ(run.Contents().chains[Scenario::kLog].begin()->second.end.position, end);
+}
+
+// Adds DR's entries to the chains, as 0.4.0 did whatever its filter had been.
+Task<> GoOnRegardless(Backups& run) {
+  harbor::Site console = Backups::Console(run.dr());
+  co_await console.Refresh();
+  RoundWriter writer(run.store, {"dr", console.settings().founder(), 2}, {0, 1});
+  co_await writer.SaveAndLook();
+  for (const LogId log : run.logs()) {
+    for (Chain chain = writer.chains().at(log).begin()->second;;) {
+      const auto page = co_await console.CallOwner(ReadLogEntries{log, chain.end.position + 1});
+      if (page.entries.empty()) break;
+      const auto all = std::make_shared<const harbor::Run>(ParseRun(page.first, page.entries));
+      const Chunk chunk =
+          CompressedChunk(*Slice(all, 0, page.history.EndOfTerm(all->first, all->last)));
+      const Term& term = page.history.TimesAt(chunk.first);
+      const std::vector<Term> terms(term.id == chain.end.term ? 0 : 1, term);
+      chain.end = {chunk.last, term.id};
+      chain.end_date_ms = term.DateOf(chunk.last_time_ms);
+      chain.reign = ReignOf(term);
+      writer.Add(log, chain, {Pack(std::vector{chunk}), {chunk.last, chunk.last_time_ms}}, terms);
+    }
+  }
+  co_await writer.Save();
+}
+
+TEST(CoveredWrites, AChainThatDidGoOnIsRefusedByNameOnceARunHasSeenThat) {
+  Backups run(WithFilteredDr());
+  run.Must(run.BackUpFrom(run.primary()));
+  const Backups::Mark exact = run.Change(run.primary());
+  run.Must(run.BackUpFrom(run.primary()));
+  const Backups::Mark filtered = run.Change(run.primary());
+  run.RunFor(2s);
+  PromoteDr(run);
+  run.RunFor(2s);
+  run.Must(GoOnRegardless(run));
+  const std::string name = ManifestName(*run.Contents().rounds.begin());
+  run.Must(run.BackUp());
+  EXPECT_EQ(run.ChainsOf(Scenario::kLog), 2);
+  ASSERT_TRUE(FailedWith(run.Attempt(run.Restore({{filtered.date_ms}})), Fault::kRefused, name));
+  run.Must(run.Restore({{exact.date_ms}}));
+  EXPECT_EQ(run.ValueAt(run.fresh()), exact.value);
+}
+
+}  // namespace
+}  // namespace harbor::simulate
