@@ -22,6 +22,22 @@ An empty seal follows each manifest, since otherwise a lost newest manifest woul
 Pruning goes by stamps, and not by marking what is reachable. Marking trusts a listing to be complete. With stamps, a listing that leaves something out only deletes less.
 It costs space: a pack stays until all logs of its agent have a newer base.
 
+## The default restore
+
+In 0.4.0 it was the last date that the furthest chains had in common. Later runs could move that back, or into a fork. The rule is now that what a successful run covered stays.
+
+| Option | Why not |
+| --- | --- |
+| Record in each chain where it stood still | It mends one case of three, and no backup that 0.4.0 wrote. |
+| Let each successful run store its restore point | The same for old backups, and a follower never succeeds. |
+| Follow every chain at the end of each run, to prove it | A run would read all manifests. It says nothing about later runs. |
+| **Work it out from the manifests, in a way that more manifests cannot lower** | Chosen, and the only one built. |
+
+The search goes by reigns and steady time, and by no date. It then reads back through the manifests until it meets one that the moment has all of.
+
+`BackupModelStories` checks the rule after each step of a random story. With the logic of 0.4.0, 12 of its 40 seeds fail.
+I had assumed that two accounts of one chain differ only in length. Two agents can also finish one base at different times, which a failing seed showed me.
+
 ## Holds
 
 A pin that followed its log already existed, but kept a checkpoint's tables too, which is up to a second copy of the log. A base is read from successive snapshots, so a hold now has no files.

@@ -49,9 +49,9 @@ bool covered = true, kept = true;
 #if defined(DEFAULT)
 
 #define TIME 3
-#define Min(a, b) (a < b -> a : b)
+#define Min(a, b) (a < b -> (a) : (b))
 #define Moment(reign) Min(stored[2 * reign], stored[2 * reign + 1])
-#define Survives(log) (reign == run_reign -> found[log] : Min(found[log], standby[log]))
+#define Survives(log) (reign == run_reign -> (found[log]) : Min(found[log], standby[log]))
 
 /* Each log has an entry at each time. `stored` is by reign, and then by log. */
 byte now, standby[2], stored[4], stop[2], found[2];
@@ -65,11 +65,11 @@ inline Store(index, end) {
   stored[index] = end
 }
 
-inline Succeed(reign, zero, one) {
+inline Succeed(its_reign, at_stop) {
   has_run = true;
-  run_reign = reign;
-  found[0] = zero;
-  found[1] = one
+  run_reign = its_reign;
+  found[0] = (at_stop -> (stop[0]) : Moment(its_reign));
+  found[1] = (at_stop -> (stop[1]) : Moment(its_reign))
 }
 
 active [2] proctype Log() {
@@ -86,14 +86,14 @@ active [2] proctype Log() {
 /* Any one of the successful runs is remembered. */
 active proctype Runs() {
   do
-  :: atomic { Moment(0) > 0 && Moment(1) == 0 -> Succeed(0, Moment(0), Moment(0)) }
-  :: atomic { Moment(1) > standby[0] && Moment(1) > standby[1] -> Succeed(1, Moment(1), Moment(1)) }
+  :: atomic { Moment(0) > 0 && Moment(1) == 0 -> Succeed(0, false) }
+  :: atomic { Moment(1) > standby[0] && Moment(1) > standby[1] -> Succeed(1, false) }
   :: atomic {
        !is_promoted && stored[0] == standby[0] && stored[1] == standby[1] ->
        has_stop = true;
        stop[0] = stored[0];
        stop[1] = stored[1];
-       if :: Succeed(0, stop[0], stop[1]) :: skip fi
+       if :: Succeed(0, true) :: skip fi
      }
   od
 }

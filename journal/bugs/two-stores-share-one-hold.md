@@ -1,0 +1,13 @@
+# Two backups with one path in different stores shared a hold
+
+**Found by** a model testing backups on real processes, in 3 runs of 3.
+
+**Showed** One agent's runs freed the entries that the other had yet to fetch, so the other backup lost those times.
+
+**Cause** The hold was named by the URL, which has no endpoint or host.
+
+**Fix** A backup has a random id. The hold is named by that, the URL and the endpoint.
+
+**Test** `TakingBackups.TwoWithOneUrlInTwoStoresHaveAHoldEach`, which failed before.
+
+**Cost** After an upgrade, a backup's old hold stays until it lapses, in a week or when the disks begin to fill. Another backup may share it, so it cannot be released. Until then it counts among the eight.
