@@ -1,6 +1,9 @@
 #include "mirror/awaited_word.h"
 
+#include <algorithm>
+
 #include "mirror/own_settings.h"
+#include "mirror/peer_link.h"
 
 namespace harbor {
 namespace {
@@ -15,18 +18,17 @@ bool MayStore(const Settings& settings, const AwaitedPeers& heard) {
 
 Task<Word> Hear(Cluster& cluster, Word heard) {
   if (heard && MayStore(cluster.settings(), *heard)) {
-    co_await ChangeOwnSettings(cluster, [heard = *heard](Settings& settings) {
-      if (MayStore(settings, heard)) settings.awaited = heard;
-    });
+    co_await ChangeOwnSettings(cluster,
+                               [heard](Settings& settings) { StoreIfNews(settings, heard); });
   }
-  co_return cluster.settings().awaited;
+  co_return WordToSend(cluster);
 }
 
 // Throws kUnreachable if none of the site's nodes answers.
 Task<Word> SwapWith(Cluster& cluster, std::vector<Address> site) {
   Gather<Word> answers;
   for (const Address& address : site) {
-    answers.Add(0, cluster.network().Call(address, SwapWord{cluster.settings().awaited},
+    answers.Add(0, cluster.network().Call(address, SwapWord{WordToSend(cluster)},
                                           {.timeout = SwapWord::kPatience}));
   }
   while (auto answer = co_await answers.Next()) {
@@ -42,13 +44,8 @@ Task<Word> Spread(Cluster& cluster, SpreadWord request) {
   }
   const Settings own = cluster.settings();
   std::vector<std::vector<Address>> sites = std::move(request.others);
-  for (const Peer& peer : own.peers) {
-    sites.push_back(peer.addresses);
-  }
-  for (const AwaitedPeers::Entry& entry : own.awaited.value_or(AwaitedPeers{}).peers) {
-    if (entry.name != own.name && own.FindPeer(entry.name) == nullptr) {
-      sites.push_back(entry.addresses);
-    }
+  for (Peer& site : KnownSites(own)) {
+    sites.push_back(std::move(site.addresses));
   }
   Gather<Word> answers;
   for (std::vector<Address>& site : sites) {
@@ -101,8 +98,35 @@ Task<> KeepAskingSilentSource(OpenLog& open_log) {
 
 }  // namespace
 
+Word WordToSend(const Cluster& cluster) {
+  Word word = cluster.settings().awaited;
+  if (word && word->primary == cluster.settings().name) {
+    word->primary_addresses = OriginFrom(cluster).addresses;
+  }
+  return word;
+}
+
+void StoreIfNews(Settings& settings, const Word& heard) {
+  if (heard && MayStore(settings, *heard)) settings.awaited = *heard;
+}
+
 void KeepLater(Word& known, Word heard) {
   if (heard && (!known || heard->ruled.IsAfter(known->ruled))) known = std::move(heard);
+}
+
+std::vector<Peer> KnownSites(const Settings& own) {
+  std::vector<Peer> sites = own.peers;
+  const auto add = [&](Peer site) {
+    if (site.name != own.name && std::ranges::count(sites, site.name, &Peer::name) == 0) {
+      sites.push_back(std::move(site));
+    }
+  };
+  if (!own.awaited) return sites;
+  add({own.awaited->primary, own.awaited->primary_addresses});
+  for (const AwaitedPeers::Entry& entry : own.awaited->peers) {
+    add({.name = entry.name, .addresses = entry.addresses, .id = entry.id});
+  }
+  return sites;
 }
 
 void ServeWords(RpcServer& server, Cluster& cluster) {

@@ -30,7 +30,12 @@ struct SpreadWord {
   HARBOR_FIELDS(others, settings_version);
 };
 
+Word WordToSend(const Cluster& cluster);
+void StoreIfNews(Settings& settings, const Word& heard);
 void KeepLater(Word& known, Word heard);
+
+// The cluster's peers, and the other sites that its word names.
+std::vector<Peer> KnownSites(const Settings& own);
 
 void ServeWords(RpcServer& server, Cluster& cluster);
 

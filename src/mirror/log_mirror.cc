@@ -33,9 +33,21 @@ void LogMirror::StartShipper(const Peer& peer) {
   shippers_[peer.name] = std::make_unique<Shipper>(open_log_, peer, links_.To(peer), options_);
 }
 
+void LogMirror::RestartShipper(const std::string& peer) {
+  if (const auto stopped = shippers_.extract(peer)) StartShipper(stopped.mapped()->peer());
+}
+
 void LogMirror::Forget(const std::string& peer) {
   open_log_.SetWatermark(peer, std::nullopt);
-  if (const auto stopped = shippers_.extract(peer)) StartShipper(stopped.mapped()->peer());
+  RestartShipper(peer);
+}
+
+void LogMirror::NoteLossAt(ClusterId peer) {
+  for (const Peer& entry : open_log_.state().settings.peers) {
+    if (entry.id != peer) continue;
+    open_log_.WithdrawWatermark(entry.name);
+    RestartShipper(entry.name);
+  }
 }
 
 Task<> LogMirror::StoreWatermarks() {

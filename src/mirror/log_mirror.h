@@ -14,6 +14,8 @@ class LogMirror {
   Sink& sink() { return sink_; }
   // Drops the peer's watermark, and any answers from it that are on their way.
   void Forget(const std::string& peer);
+  // The same, for the peer with this id, but remembers how much it had confirmed.
+  void NoteLossAt(ClusterId peer);
   // For the log's heir.
   Task<> StoreWatermarks();
   std::map<std::string, PeerStatus> status() const;
@@ -26,6 +28,7 @@ class LogMirror {
   Task<> FollowPeers();
   Task<> RecordWhatIsKept();
   void StartShipper(const Peer& peer);
+  void RestartShipper(const std::string& peer);
 
   OpenLog& open_log_;
   PeerLinks& links_;

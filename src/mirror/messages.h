@@ -48,7 +48,8 @@ struct ReignNews {
   Reign latest;
   std::vector<std::string> primaries;  // The names of the clusters that have led it.
   std::string leader;                  // The one that began `latest`, if that is known.
-  HARBOR_FIELDS(latest, primaries, leader);
+  Added<AwaitedPeers> awaited;         // With a reign to join, so that no entry comes before it.
+  HARBOR_FIELDS(latest, primaries, leader, awaited);
 };
 
 // Tells a cluster that may ship to the sender where that is now. Any node answers.

@@ -7,6 +7,7 @@
 #include "cluster/members/levels.h"
 #include "core/runtime/ticks.h"
 #include "mirror/admission.h"
+#include "mirror/awaited_word.h"
 #include "mirror/following.h"
 #include "mirror/own_settings.h"
 #include "mirror/seed_window.h"
@@ -186,6 +187,7 @@ Task<SinkState> Shipper::Ask(Position last, Reign to_join) {
   probe.last = last;
   probe.last_term = open_log_.state().history.IdAt(last);
   probe.to_join = to_join;
+  if (const Word word = to_join.empty() ? Word{} : WordToSend(cluster_)) probe.news.awaited = *word;
   probe.awaits_room = awaits_room_;
   probe.catch_up = goal_;
   Gather<SinkState> call;

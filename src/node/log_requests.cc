@@ -9,6 +9,7 @@
 #include "log/owner/filling.h"
 #include "log/owner/lending.h"
 #include "mirror/admission.h"
+#include "mirror/loss_notice.h"
 #include "mirror/peer_addresses.h"
 #include "mirror/peer_landing.h"
 #include "mirror/recollection.h"
@@ -130,6 +131,12 @@ Task<Empty> OnForgetWatermark(LogHost& host, ForgetWatermark request) {
   co_return {};
 }
 
+Task<Empty> OnLossNotice(LogHost& host, LossNotice notice) {
+  CheckRoute(host, notice.route);
+  host.Get(notice.route.log).mirror.NoteLossAt(notice.route.from);
+  co_return {};
+}
+
 Task<Recalled> OnRecall(LogHost& host, Recall request) {
   CheckRoute(host, request.route);
   LogHost::Hosted& open = host.Get(request.route.log);
@@ -139,7 +146,13 @@ Task<Recalled> OnRecall(LogHost& host, Recall request) {
       .Get();
 }
 
-Task<Position> OnAcceptLoss(LogHost& host, AcceptLoss request) { co_return host.Accept(request); }
+Task<Position> OnAcceptLoss(Cluster& cluster, LogHost& host, AcceptLoss request) {
+  const bool is_shipped = Raw(request.log) < cluster.settings().logs;
+  if (is_shipped && cluster.settings().TakesEntries() && host.HasLost(request.log)) {
+    co_await GiveNoticeOfLoss(cluster, request.log);
+  }
+  co_return host.Accept(request);
+}
 
 template <class Request>
 Task<typename Request::Reply> ToSink(LogHost& host, Request request) {
@@ -251,7 +264,8 @@ Task<LogDescription> Describe(OpenLog& open_log, DescribeLog request) {
                            .earliest_rewind = whole ? state.checkpoints.front().high.position : 0,
                            .widening = state.widening,
                            .seed = state.seed,
-                           .date_ms = open_log.context.cluster.clock().Civil()};
+                           .date_ms = open_log.context.cluster.clock().Civil(),
+                           .catch_up = state.catch_up};
 }
 
 Task<Position> FindPosition(OpenLog& open_log, FindPositionBefore request) {
@@ -323,7 +337,9 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   server.Handle<ForgetWatermark>(
       [&host](ForgetWatermark request) { return OnForgetWatermark(host, std::move(request)); });
   server.Handle<Recall>([&host](Recall request) { return OnRecall(host, std::move(request)); });
-  server.Handle<AcceptLoss>([&host](AcceptLoss request) { return OnAcceptLoss(host, request); });
+  server.Handle<AcceptLoss>(
+      [&cluster, &host](AcceptLoss request) { return OnAcceptLoss(cluster, host, request); });
+  server.Handle<LossNotice>([&host](LossNotice notice) { return OnLossNotice(host, notice); });
   server.Handle<CheckIn>([&host](CheckIn request) { return OnCheckIn(host, std::move(request)); });
   server.Handle<Land>([&host](Land request) { return OnLand(host, std::move(request)); });
   server.Handle<AppendPieces>(

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "cli/operate/recorded_change.h"
 #include "cluster/members/giving_way.h"
 #include "cluster/members/landing_streams.h"
 #include "core/runtime/backoff.h"
@@ -134,6 +135,23 @@ Task<> EndUnlessServed(Site& site, const Branch& branch) {
   });
 }
 
+Task<> AwaitOpen(Site& site, const Branch& branch, const Settings& opened) {
+  co_await site.ForEachLog<void>(
+      [&](LogId parent) { return AwaitBound(site, branch.LogFor(parent), opened.version); });
+}
+
+Task<> AwaitClosed(Site& site, const Branch& branch, const Settings& closing) {
+  if (closing.branches.HasEnded(branch.number)) co_return;
+  if (closing.branches.Numbered(branch.number) == nullptr) {
+    Fail(Fault::kUnavailable, "etcd has lost the branch; run 'harbor recover', and then this");
+  }
+  CommandsDropper dropper(site);
+  co_await FinishDrop(dropper, branch, closing.version);
+  if (!site.settings().branches.HasEnded(branch.number)) {
+    Fail(Fault::kUnavailable, "etcd's contents were rebuilt meanwhile; run this again");
+  }
+}
+
 }  // namespace
 
 void RequireRoomForBranch(const Site& site) {
@@ -159,30 +177,26 @@ Task<Branch> MakeBranch(Site& site, BranchOrder order) {
 }
 
 Task<> OpenBranch(Site& site, Branch branch) {
-  const Settings opened = co_await site.Update([&](Settings& settings) {
+  const auto open = [&](Settings& settings) {
     if (StageOf(settings, branch) == Stage::kFilling) {
       settings.branches.Advance(branch.number, Stage::kOpen);
     }
-  });
-  if (StageOf(opened, branch) != Stage::kOpen) {
-    Fail(Fault::kRefused, "branch {} is being dropped", branch.name);
-  }
-  co_await site.ForEachLog<void>(
-      [&](LogId parent) { return AwaitBound(site, branch.LogFor(parent), opened.version); });
+    if (StageOf(settings, branch) != Stage::kOpen) {
+      Fail(Fault::kRefused, "branch {} is being dropped", branch.name);
+    }
+  };
+  const ChangeWords words{"the opening of branch " + branch.name,
+                          fmt::format("To undo it, run `harbor branch drop {}`", branch.name)};
+  co_await RecordAndAwait(site, words, open,
+                          [&](const Settings& opened) { return AwaitOpen(site, branch, opened); });
 }
 
 Task<> DropBranch(Site& site, Branch branch) {
-  const Settings closing = co_await site.Update(
-      [&](Settings& settings) { BeginDrop(settings.branches, branch.number); });
-  if (closing.branches.HasEnded(branch.number)) co_return;
-  if (closing.branches.Numbered(branch.number) == nullptr) {
-    Fail(Fault::kUnavailable, "etcd has lost the branch; run 'harbor recover', and then this");
-  }
-  CommandsDropper dropper(site);
-  co_await FinishDrop(dropper, branch, closing.version);
-  if (!site.settings().branches.HasEnded(branch.number)) {
-    Fail(Fault::kUnavailable, "etcd's contents were rebuilt meanwhile; run this again");
-  }
+  const ChangeWords words{"the end of branch " + branch.name,
+                          "It cannot be undone, and the nodes finish it once they can"};
+  co_await RecordAndAwait(
+      site, words, [&](Settings& settings) { BeginDrop(settings.branches, branch.number); },
+      [&](const Settings& closing) { return AwaitClosed(site, branch, closing); });
 }
 
 Task<std::vector<LogStatus>> LogsOfBranch(Site& site, Branch branch) {

@@ -1,4 +1,5 @@
 #include "cli/operate/past_key.h"
+#include "cli/operate/recorded_change.h"
 #include "cli/verbs/admin.h"
 #include "cli/verbs/past_time.h"
 #include "cli/verbs/verb.h"
@@ -30,7 +31,7 @@ class HistorySet : public Verb {
 
     Admin admin(path_);
     HistoryPolicy before;
-    const Settings stored = admin.Run(admin.site().Update([&](Settings& settings) {
+    const auto change = [&](Settings& settings) {
       before = settings.KeptHistory();
       settings.history = {keep_ms, floor_ms.value_or(std::min(before.floor_ms, keep_ms))};
       if (settings.history->floor_ms >= before.floor_ms || yes_) return;
@@ -38,10 +39,14 @@ class HistorySet : public Verb {
            "nothing was changed: this lowers the floor of {}, so that history may be dropped; "
            "confirm that with --yes",
            DurationText(1ms * before.floor_ms));
-    }));
-    Print(stored, before);
-    // A floor protects a log once that has recorded it.
-    admin.Run(admin.site().DescribeLogs());
+    };
+    const auto await = [&](const Settings& stored) -> Task<> {
+      Print(stored, before);
+      // A floor protects a log once that has recorded it.
+      co_await admin.site().DescribeLogs();
+    };
+    const ChangeWords words{"the new policy", "To undo it, run this again with the former values"};
+    admin.Run(RecordAndAwait(admin.site(), words, change, await));
     return kExitSuccess;
   }
 

@@ -48,9 +48,10 @@ struct AwaitedPeers {
   std::string primary;
   Ruling ruled;
   std::vector<Entry> peers;
+  std::vector<Address> primary_addresses;  // The node that first sends it fills them in.
 
   const Entry* Find(std::string_view name, ClusterId id) const;
-  HARBOR_FIELDS(primary, ruled, peers);
+  HARBOR_FIELDS(primary, ruled, peers, primary_addresses);
 };
 
 // Whether replies wait for the peer of this name. Nothing else decides that.

@@ -133,6 +133,21 @@ TEST_F(Confirmation, NoneComesForALogThatHasLostItsEnd) {
   ExpectNoConfirmations();
 }
 
+TEST_F(Confirmation, NoneIsShownOnceTheLossIsAccepted) {
+  // As for a source whose next call is not yet due.
+  scenario_.intercept = [](const Message& message) {
+    return Fate{.lost = CrossesLink(message) && message.from.site == "primary"};
+  };
+  const LogStatus lost = LoseEndOf(kLog);
+  ASSERT_NE(scenario_.Watermark(), std::nullopt);
+  scenario_.monitor().ExcuseWatermarks(true);
+  dr_.ledger(kLog).AllowGoingBack();
+  const Callee heir = AnyoneAt(dr_.node(dr_.view().OwnerOf(kLog).node).machine.address());
+  const AcceptLoss accept{kLog, lost.epoch, AcceptedLoss::kWholeLog};
+  std::ignore = scenario_.Attempt(dr_.admin().network().Call(heir, accept));
+  EXPECT_EQ(scenario_.Watermark(), std::nullopt);
+}
+
 TEST_F(Confirmation, NoneComesBeyondWhatALandingStreamHasLost) {
   scenario_.intercept = [](const Message& message) {
     return Fate{.lost = message.method == Remind::kMethod};

@@ -1,0 +1,29 @@
+#include "mirror/loss_notice.h"
+
+#include "mirror/awaited_word.h"
+#include "mirror/peer_link.h"
+
+namespace harbor {
+namespace {
+
+constexpr Duration kPatience = 1s;
+
+Task<> Tell(Cluster& cluster, Peer site, LogId log) {
+  const Location found = co_await FindAtAnyAddress(cluster, std::move(site), log);
+  if (found.owner.empty()) co_return;
+  co_await cluster.network().Call(found.owner, LossNotice{{log, cluster.settings().id, found.id}});
+}
+
+}  // namespace
+
+Task<> GiveNoticeOfLoss(Cluster& cluster, LogId log) {
+  Gather<> told;
+  for (Peer& site : KnownSites(cluster.settings())) {
+    told.Add(0, Tell(cluster, std::move(site), log));
+  }
+  // No wait rests on the watermark of a source that is out of reach, since it gets no new receipt.
+  for (const Instant give_up = Now() + kPatience; co_await told.Next(give_up);) {
+  }
+}
+
+}  // namespace harbor
