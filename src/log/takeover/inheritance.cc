@@ -75,11 +75,12 @@ struct Look {
   StreamsWord streams;
   Recollection known;
   Evidence evidence;
+  bool vouched = false;
 };
 
 Task<Look> LookFurther(LogContext& context, Intent intent, const AskPeers& ask_peers,
                        Searched search) {
-  Look look;
+  Look look{.vouched = search.vouched};
   const bool is_own = search.found.state.grant.is_own();
   if (is_own) look.streams = co_await CollectLanded(context, intent, search.found);
   if (search.has_directory) look.known = co_await Recall(search, look.streams, ask_peers);
@@ -113,14 +114,41 @@ Loss LossOfEnd(const Look& look) {
   return {Loss::Kind::kEnd, evidence.end, evidence.mark, look.known.cluster};
 }
 
+// A stream's code needs so few blocks that these may have a stripe which restarted holders lack.
+std::vector<NodeId> SilentHoldersOfStream(const LogContext& context, const Look& look) {
+  if (look.vouched || !IsLandingStream(context.claim.log())) return {};
+  std::set<NodeId> silent;
+  for (const Holder& holder : look.found.copies) {
+    const Member* member = context.cluster.view().Find(holder.node);
+    if (member != nullptr && !member->up && member->duty != Duty::kEvicted) {
+      silent.insert(holder.node);
+    }
+  }
+  return {silent.begin(), silent.end()};
+}
+
+// Unless silent nodes may have what it lacks. Returns when it is time to look again.
+Task<> StandAsLost(LogContext& context, LossGate& gate, const Look& look, Loss loss) {
+  if (!gate.MayReport()) {
+    co_await gate.UntilOpen();
+    co_return;
+  }
+  if (std::vector<NodeId> silent = SilentHoldersOfStream(context, look); !silent.empty()) {
+    NoteAwaitedHolders(context, std::move(silent));
+  } else {
+    NoteLoss(context, std::move(loss));
+  }
+  co_await context.AwaitConsent(Now() + kLookAgainInterval);
+}
+
 }  // namespace
 
-Task<Inheritance> Inherit(LogContext& context, Intent intent, AskPeers ask_peers,
+Task<Inheritance> Inherit(LogContext& context, Intent intent, AskPeers ask_peers, LossGate& gate,
                           Lineage* ancestors) {
   if (context.claim.pointer().empty()) co_return {};
   const auto log = Raw(context.claim.log());
   while (true) {
-    Searched search = co_await SearchExtents(context, intent);
+    Searched search = co_await SearchExtents(context, intent, gate);
     if (ancestors != nullptr) *ancestors = search.found.state.ancestors;
     Look look = co_await LookFurther(context, intent, ask_peers, std::move(search));
     const Evidence& evidence = look.evidence;
@@ -142,13 +170,12 @@ Task<Inheritance> Inherit(LogContext& context, Intent intent, AskPeers ask_peers
           co_await RaiseMark(context.claim, look.known.certain);
         // It may have come while etcd was asked.
         if (context.consent()) continue;
-        NoteLoss(context, LossOfEnd(look));
+        co_await StandAsLost(context, gate, look, LossOfEnd(look));
         break;
       default:
         HARBOR_CHECK(decision == Decision::kAskForAll);
-        NoteLoss(context, {Loss::Kind::kNearlyAll});
+        co_await StandAsLost(context, gate, look, {Loss::Kind::kNearlyAll});
     }
-    co_await context.AwaitConsent(Now() + kLookAgainInterval);
   }
 }
 

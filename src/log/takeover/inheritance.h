@@ -21,7 +21,7 @@ using AskPeers = std::function<Task<Recollection>(const DirectoryState&, Positio
 // holder, the directory, etcd or a peer knows to be committed: it stands as lost until disks return
 // or an operator accepts the loss. Throws kFenced. `ancestors`, if given, is set
 // as soon as the directory is read, before any wait for streams.
-Task<Inheritance> Inherit(LogContext& context, Intent intent, AskPeers ask_peers,
+Task<Inheritance> Inherit(LogContext& context, Intent intent, AskPeers ask_peers, LossGate& gate,
                           Lineage* ancestors = nullptr);
 
 }  // namespace harbor

@@ -44,7 +44,8 @@ void ConnectToLanders(Cluster& cluster, const Grant& grant) {
 
 class Search {
  public:
-  Search(LogContext& context, Intent intent) : context_(context), intent_(intent) {}
+  Search(LogContext& context, Intent intent, LossGate& gate)
+      : context_(context), intent_(intent), gate_(gate) {}
 
   Task<Searched> Run(Pointer pointer) {
     Inheritance& found = searched_.found;
@@ -75,6 +76,7 @@ class Search {
 
  private:
   bool OnWait(const RecoveryWait& wait) {
+    if (wait.hopeless && !gate_.MayReport()) return false;
     if (wait.hopeless && context_.consent()) {
       searched_.gave_up = true;
       return true;
@@ -83,11 +85,7 @@ class Search {
       NoteLoss(context_, {Loss::Kind::kStripe});
       return false;
     }
-    Standing::Searching searching{Wait::kHolders, wait.unheard};
-    for (const NodeId node : wait.unheard) {
-      searching.names.push_back(context_.cluster.NameOf(node));
-    }
-    context_.standing.Become(std::move(searching));
+    NoteAwaitedHolders(context_, wait.unheard);
     return false;
   }
 
@@ -157,13 +155,22 @@ class Search {
 
   LogContext& context_;
   const Intent intent_;
+  LossGate& gate_;
   Searched searched_;
 };
 
 }  // namespace
 
-Task<Searched> SearchExtents(LogContext& context, Intent intent) {
-  Search search(context, intent);
+void NoteAwaitedHolders(LogContext& context, std::vector<NodeId> nodes) {
+  Standing::Searching searching{Wait::kHolders, std::move(nodes)};
+  for (const NodeId node : searching.nodes) {
+    searching.names.push_back(context.cluster.NameOf(node));
+  }
+  context.standing.Become(std::move(searching));
+}
+
+Task<Searched> SearchExtents(LogContext& context, Intent intent, LossGate& gate) {
+  Search search(context, intent, gate);
   co_return co_await search.Run(UnpackMeta<Pointer>(context.claim.pointer()));
 }
 

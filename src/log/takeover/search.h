@@ -5,6 +5,7 @@
 #include "log/directory/log_context.h"
 #include "log/format/directory_state.h"
 #include "log/format/formats.h"
+#include "log/takeover/loss_gate.h"
 
 namespace harbor {
 
@@ -37,6 +38,9 @@ struct Searched {
 
 // Fences the directory and then the open and spare extents, and reads them. Waits for as long as it
 // cannot tell where one ends, and says so in the log's standing. Throws kFenced.
-Task<Searched> SearchExtents(LogContext& context, Intent intent);
+Task<Searched> SearchExtents(LogContext& context, Intent intent, LossGate& gate);
+
+// Says in the log's standing that these nodes may have a stripe.
+void NoteAwaitedHolders(LogContext& context, std::vector<NodeId> nodes);
 
 }  // namespace harbor

@@ -245,8 +245,20 @@ Task<> WatchForWitness(LogContext& context, const Lineage& ancestors, CopyId dir
   }
 }
 
-Task<> InheritInto(Inheritance& found, LogContext& context, Intent intent, AskPeers ask_peers) {
-  found = co_await Inherit(context, intent, std::move(ask_peers), &found.state.ancestors);
+// Never returns.
+Task<> KeepGate(LossGate& gate, LogContext& context, const Lineage& ancestors,
+                const Extent& directory) {
+  co_await gate.UntilAsked();
+  const Lineage known = LineageThrough(ancestors, directory.id);
+  co_await RuleOutWitness(context, known, directory, RollCall{});
+  co_await StayClosedIfMarked(context, known);
+  gate.Open();
+  co_await context.UntilClosed();
+}
+
+Task<> InheritInto(Inheritance& found, LogContext& context, Intent intent, AskPeers ask_peers,
+                   LossGate& gate) {
+  found = co_await Inherit(context, intent, std::move(ask_peers), gate, &found.state.ancestors);
 }
 
 // Of a pointer that is in doubt.
@@ -270,9 +282,11 @@ Task<Decision> AwaitDecision(LogContext& context, const Pointer& pointer) {
 Task<Inheritance> InheritUnlessInDoubt(LogContext& context, Intent intent, AskPeers ask_peers) {
   const Bytes& packed = context.claim.pointer();
   const Pointer pointer = packed.empty() ? Pointer{} : UnpackMeta<Pointer>(packed);
+  LossGate gate;
   if (pointer.doubt) {
     if (co_await AwaitDecision(context, pointer) == Decision::kEmpty) co_return {};
-    Inheritance found = co_await Inherit(context, intent, std::move(ask_peers));
+    gate.Open();
+    Inheritance found = co_await Inherit(context, intent, std::move(ask_peers), gate);
     // That gives up all earlier directories.
     found.state.ancestors.clear();
     co_return found;
@@ -281,7 +295,8 @@ Task<Inheritance> InheritUnlessInDoubt(LogContext& context, Intent intent, AskPe
   Gather<bool> vouched;
   vouched.Add(0, HoldersVouchFor(context, pointer.directory));
   Inheritance found;
-  co_await FirstOf(InheritInto(found, context, intent, ask_peers),
+  co_await FirstOf(InheritInto(found, context, intent, ask_peers, gate),
+                   KeepGate(gate, context, found.state.ancestors, pointer.directory),
                    WatchForWitness(context, found.state.ancestors, pointer.directory.id));
   Lineage ancestors = LineageThrough(found.state.ancestors, pointer.directory.id);
   if (ancestors.size() >= kAncestorsKept) ancestors.erase(ancestors.begin());
@@ -290,7 +305,8 @@ Task<Inheritance> InheritUnlessInDoubt(LogContext& context, Intent intent, AskPe
   if (!is_vouched &&
       co_await RuleOutWitness(context, ancestors, pointer.directory, found.state.roll_call)) {
     // The nodes that have come may know more of its end.
-    found = co_await Inherit(context, intent, std::move(ask_peers));
+    gate.Open();
+    found = co_await Inherit(context, intent, std::move(ask_peers), gate);
   }
   co_await RequireSettingsAsLate(context, found.state.settings);
   co_await StayClosedIfMarked(context, ancestors);

@@ -168,6 +168,24 @@ TEST_P(LostWideStream, ThatIsAcceptedBelowFullWidthStopsItsLogsLater) {
   ExpectLost(kLog, fmt::format("stream {}", Raw(streams_[0])));
 }
 
+TEST_P(LostWideStream, IsNotCalledLostWhileHoldersThatAreOffMayHaveItsEnd) {
+  Start(WithSpareNodes(0));
+  Images backup = ImagesOfAll();
+  const Position last = WriteToStream();
+  scenario_->RunFor(2s);
+  std::vector<Node*> holders = HoldersOf(streams_[0]);
+  holders.resize(6);
+  for (Node* node : holders) {
+    backup.erase(node);
+  }
+  RestartWith(backup);
+  holders[0]->machine.LosePower();
+  scenario_->RunFor(30s);
+  EXPECT_FALSE(FindLost(site(), streams_[0])) << scenario_->Describe();
+  site().BootStopped();
+  EXPECT_GE(scenario_->ReadAll(site()), last);
+}
+
 // The site is so large that the log has holders that the stream has not.
 class LostStreamOfCopies : public LostStream {
  protected:

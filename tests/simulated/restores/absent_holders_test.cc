@@ -1,8 +1,10 @@
 // The nodes with a log's true directory are off, and etcd points to an earlier one.
 
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
+#include "cluster/members/landing_streams.h"
 #include "testkit/simulator/lost_etcd_fixture.h"
+#include "testkit/simulator/lost_extents.h"
 
 namespace harbor::simulate {
 namespace {
@@ -139,14 +141,21 @@ TEST_F(AbsentHolders, KeepALogWithStreamsClosedIfTooFewOthersAreLeftToDecodeThei
   ExpectAllAfterAForcedRecover("etcd is older than the disks", last);
 }
 
-using OpenBugOfAbsentHolders = AbsentHolders;
+class AbsentHoldersOfAStream : public AbsentHolders, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, AbsentHoldersOfAStream, testing::Range(1, 21));
 
-TEST_F(OpenBugOfAbsentHolders, AStreamReportsALossInsteadOfNamingThem) {
-  scenario_.emplace(WithStreams(QuietSite({4, 2}, 24)), /*seed=*/2);
+TEST_P(AbsentHoldersOfAStream, AreNamedAndNoLossIsOffered) {
+  scenario_.emplace(WithStreams(QuietSite({4, 2}, 24)), /*seed=*/GetParam());
   user_.emplace(*scenario_);
   site_ = &scenario_->primary();
   const Position last = RestoreEtcdWithTrueHoldersOff(/*but=*/3);
-  EXPECT_NONFATAL_FAILURE(ExpectToAwaitNodes(), "more blocks of a committed stripe are lost");
+  for (int look = 0; look < 20; ++look) {
+    scenario_->RunFor(500ms);
+    for (const LogId log : LogsAndStreams(site_->view())) {
+      ASSERT_FALSE(FindLost(*site_, log)) << FindLost(*site_, log)->problem;
+    }
+  }
+  ExpectToAwaitNodes();
   ExpectAllAfterAForcedRecover("etcd is older than the disks", last);
 }
 
