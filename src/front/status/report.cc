@@ -40,7 +40,8 @@ void Add(std::optional<T>& sum, T value) {
 std::vector<Holding> FindClaims(const Survey& survey, const std::vector<LogId>& logs) {
   std::vector<Holding> claims(logs.size());
   for (const auto& [id, reading] : survey.readings) {
-    for (const auto* held : {&reading.status.logs, &reading.status.streams}) {
+    for (const auto* held :
+         {&reading.status.logs, &reading.status.streams, &reading.status.branch_logs}) {
       for (const LogStatus& log : *held) {
         const auto place = std::ranges::lower_bound(logs, log.id);
         if (place == logs.end() || *place != log.id) continue;
@@ -49,6 +50,17 @@ std::vector<Holding> FindClaims(const Survey& survey, const std::vector<LogId>& 
         if (claim.log == nullptr || claim.log->epoch < log.epoch) claim = {&reading, &log};
       }
     }
+  }
+  return claims;
+}
+
+// Of all whose stripes must be whole before another disk may go. Branches that are not open have no
+// writes to lose.
+std::vector<Holding> WithOpenBranches(const Survey& survey, std::vector<Holding> claims) {
+  Branches open = survey.view.settings.branches;
+  std::erase_if(open.all, [](const Branch& one) { return one.stage != Branch::Stage::kOpen; });
+  for (const Holding& claim : FindClaims(survey, open.Logs(survey.view.settings.logs))) {
+    if (claim.log == nullptr || !claim.log->has_lost) claims.push_back(claim);
   }
   return claims;
 }
@@ -427,7 +439,10 @@ Report BuildReport(const Survey& survey) {
   report.stripes = ReportStripes(survey, claims);
   report.current = IsCurrent(report) && !report.etcd_is_old;
   if (report.source) report.source->lag.current = report.current;
-  report.repair = ReportRepair(survey, claims, report.stripes.logs_unsurveyed == 0);
+  // Only now, since no branch makes the mirror less current.
+  const std::vector<Holding> protected_logs = WithOpenBranches(survey, claims);
+  report.stripes = ReportStripes(survey, protected_logs);
+  report.repair = ReportRepair(survey, protected_logs, report.stripes.logs_unsurveyed == 0);
   std::ranges::transform(settings.branches.all, std::back_inserter(report.branches), &Branch::name);
   report.branches_lack_space = MustGiveWay(survey.view, GiveWay::kBranchGrowth);
   report.backup = ReportBackup(survey, std::span(claims).first(settings.logs));

@@ -100,6 +100,23 @@ TEST_F(ReportTest, ACopyWithAnUnreadableStripeIsNowhereCalledCurrent) {
   EXPECT_HAS(ReportScreen(BuildReport(survey_), false), "This copy   NOT CURRENT");
 }
 
+TEST_F(ReportTest, ABranchsStripesCountForRepairButNotForTheMirror) {
+  MakeStandby();
+  Branches& branches = survey_.view.settings.branches;
+  branches.Add({.name = "drill", .stage = Branch::Stage::kOpen}, survey_.view.settings.logs);
+  EXPECT_EQ(Status()["stripes"]["degraded"], nullptr);
+  std::vector<LogStatus>& held = Reading(2).status.branch_logs;
+  for (const LogId log : branches.Logs(survey_.view.settings.logs)) {
+    held.emplace_back(Log(2)).id = log;
+  }
+  EXPECT_EQ(Status()["stripes"]["degraded"], 0);
+  held[0].health.stripes_by_lost = {10, 3, 0, 0, 0, 1};
+  held[0].health.bytes_to_rebuild = 500;
+  EXPECT_EQ(Status()["stripes"]["degraded"], 4);
+  EXPECT_EQ(Status()["repair"]["bytes_left"], 500);
+  EXPECT_EQ(Status()["current"], true);
+}
+
 TEST_F(ReportTest, ACopyWithAStreamThatIsNotOpenIsNotCurrentNorReadyForPromotion) {
   MakeStandby();
   const LogId stream{kFirstLandingStream};

@@ -157,12 +157,13 @@ void AddStripes(const Series& node, const NodeStatus& status, Code code) {
   uint64_t bytes_to_rebuild = 0;
   std::vector<LogStatus> held = status.logs;
   held.insert(held.end(), status.streams.begin(), status.streams.end());
+  std::ranges::remove_copy_if(status.branch_logs, std::back_inserter(held), &LogStatus::has_lost);
   for (const LogStatus& log : held) {
     unsurveyed += !log.open || !log.health.surveyed;
     for (const auto& [blocks, stripes] : StripesByBlocksRemaining(code, log)) {
       by_remaining[blocks] += stripes;
     }
-    data_bytes += log.DataBytes();
+    if (!IsBranchLog(log.id)) data_bytes += log.DataBytes();
     bytes_to_rebuild += log.health.bytes_to_rebuild;
   }
   uint64_t unreadable = 0;
