@@ -24,6 +24,9 @@ struct Term {
   Gaps gaps;                  // All before its entries, as far as they were measured when it began.
   RulerId ruler{};            // By which its entries took their times, and waited to be shown.
   WallMs ruler_after_ms = 0;  // The time of the last entry before the log changed to that ruler.
+  // An operator gave up entries that came between the one before this term and its first. So the
+  // log's state at any time between those two is unknown, on every cluster that has the term.
+  Added<bool> follows_loss;
 
   // Earlier releases named no spell, and had one for a whole history.
   SpellId spell() const { return gaps.spell != SpellId{} ? gaps.spell : SpellId{Raw(founder)}; }
@@ -32,7 +35,7 @@ struct Term {
   // When an entry of this time was written.
   WallMs DateOf(WallMs time_ms) const { return time_ms - lead_ms + date_lead_ms; }
   HARBOR_FIELDS(first, id, founder, era, tags, stamp, lead_ms, date_lead_ms, doubted_ms, base,
-                retired, retired, gaps, ruler, ruler_after_ms);
+                retired, retired, gaps, ruler, ruler_after_ms, follows_loss);
 };
 
 // The terms of a log, oldest first. Two logs with one term at a position agree up to there.

@@ -59,7 +59,12 @@ Task<LogCut> Cut(OpenLog& open_log, LogMoment moment) {
     const std::vector<RunPtr> runs = co_await entries.Next();
     HARBOR_CHECK(!runs.empty());
     for (const RunPtr& run : runs) {
-      if (auto cut = CutInRun(history, last, *run, moment, kept)) co_return std::move(*cut);
+      std::optional<LogCut> cut = CutInRun(history, last, *run, moment, kept);
+      if (!cut) continue;
+      // Until the cluster's level allows Term::follows_loss, only this shows such a gap.
+      const bool ends_term = cut->dropped.term.first == kept.position + 1;
+      if (ends_term && open_log.state().accepted_end == kept.position) FailAsAbsent();
+      co_return std::move(*cut);
     }
   }
 }

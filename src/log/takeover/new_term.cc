@@ -5,6 +5,7 @@ namespace harbor {
 Term NewTerm(const Settings& settings, const History& history, Position last) {
   const Term* before = history.At(last);
   const Term& times = history.TimesAt(last);
+  const bool replaces_one = !history.terms.empty() && history.terms.back().first == last + 1;
   return {.first = last + 1,
           .id = TermId{Random() | 1},
           .founder = before != nullptr ? before->founder : settings.founder(),
@@ -17,7 +18,8 @@ Term NewTerm(const Settings& settings, const History& history, Position last) {
           .base = times.era == settings.era ? times.base : TimeBase{},
           .gaps = times.gaps,
           .ruler = times.ruler,
-          .ruler_after_ms = times.ruler_after_ms};
+          .ruler_after_ms = times.ruler_after_ms,
+          .follows_loss = replaces_one ? history.terms.back().follows_loss : Added<bool>{}};
 }
 
 bool IsPromotedUnfilled(const LogContext& context, const DirectoryState& state, Position last) {

@@ -123,7 +123,11 @@ void BeginEpoch(const LogContext& context, DirectoryState& state, Position last)
   // With a grant, the open log binds them, after revoking it.
   if (latest.version > state.settings.version && !state.grant && may_bind) state.settings = latest;
   if (state.settings.TakesWrites() && IsWhole(state, last)) {
-    state.AddTerm(NewTerm(state.settings, state.history, last));
+    Term term = NewTerm(state.settings, state.history, last);
+    if (state.accepted_end == last && state.settings.level >= FormatLevel::kSafeguards) {
+      term.follows_loss = true;
+    }
+    state.AddTerm(term);
   }
 }
 

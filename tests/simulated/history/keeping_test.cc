@@ -233,6 +233,46 @@ TEST(KeepingHistory, AnAcceptedLossOfTheNewestTableLeavesAllOfIt) {
   EXPECT_TRUE(run.Remembers(run.dr(), marks));
 }
 
+// Yields a mark before the loss, one that is lost, and one after it.
+std::array<Mark, 3> LoseAChange(Pasts& run, AcceptedLoss loss) {
+  Site& primary = run.primary();
+  Pasts::Keep(primary, 24h);
+  const Mark before = run.Change(primary);
+  run.RunFor(2s);
+  run.Checkpoint(primary);
+  const DirectoryState state = StateOf(run, primary);
+  const Mark lost = run.Change(primary);
+  Lose(primary, state.open->id);
+  const bool keeps_some = loss == AcceptedLoss::kTail;
+  primary.ledger(Pasts::kLog).Fork(Epoch{}, keeps_some ? state.SealedEnd().position : 0);
+  *Accept(run, primary, Pasts::kLog, loss);
+  return {before, lost, run.Change(primary)};
+}
+
+TEST(KeepingHistory, ATimeWhoseEntriesWereGivenUpIsRefused) {
+  for (const FormatLevel level : {FormatLevel{2}, FormatLevel::kSafeguards}) {
+    for (const AcceptedLoss loss : {AcceptedLoss::kTail, AcceptedLoss::kWholeLog}) {
+      SCOPED_TRACE(fmt::format("level {}, loss {}", Raw(level), Raw(loss)));
+      Plan plan = InOwnStripes(MakePlan(Topology::kAlone));
+      plan.logs = 2;
+      plan.ceiling = level;
+      Pasts run(plan);
+      const auto [before, lost, after] = LoseAChange(run, loss);
+      const auto cut = [&](const Mark& mark) {
+        const CutLog request{Pasts::kLog, CutLog::By::kDate, mark.date_ms};
+        return run.Attempt(run.primary().CallOwner(Pasts::kLog, request));
+      };
+      EXPECT_TRUE(cut(lost).Is(Fault::kNotFound));
+      EXPECT_EQ(cut(before).ok(), loss == AcceptedLoss::kTail);
+      EXPECT_TRUE(run.Remembers(run.primary(), {after}));
+      // Standbys and backups have only the terms to go by.
+      const std::vector<Term> terms = StateOf(run, run.primary()).history.terms;
+      const auto tells = [](const Term& term) { return term.follows_loss.has_value(); };
+      EXPECT_EQ(std::ranges::count_if(terms, tells), level == FormatLevel::kSafeguards ? 1 : 0);
+    }
+  }
+}
+
 TEST(KeepingHistory, AKeyThatTheFilterLeavesOutIsRefusedAndNotMissing) {
   Plan plan = TwoLogs();
   plan.sites[1].filter = {{"a"}};
