@@ -21,11 +21,3 @@ The first three rows were changed and tested. The rest is reasoning, and [the kn
 
 Most of these cases have since got a test that is expected to fail: in `tests/simulated/identity/no_trace_test.cc`, `src/front/resp/no_trace_test.cc`, `test_open_recover.py`, `test_etcd_members.py` and `test_etcd_revisions.py`.
 Mixed files of 0.1.0 have none. That would take two clusters of that release whose files have the same names, and no such pair was made. Nor has a scan from an old slot map.
-
-## The last confirmed key of a `3x` standby
-
-[The last of three nodes](bugs/last-confirmed-key-is-withheld.md) has a stripe and no word that it committed. Either it did and was confirmed, or this node has the only copy.
-To show it in the second case breaks the promise that a promotion keeps what a reader saw, as soon as this one disk is lost. So it gives an error in both.
-
-A fix exists, but not at the reader. The lander would have to tell its holders of each commit before confirming it, which adds a round trip to every batch of a `3x` standby.
-That was not built: the fault gives errors for one batch's keys, loses nothing, and ends when either other node starts.

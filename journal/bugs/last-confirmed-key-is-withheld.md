@@ -1,15 +1,16 @@
-# A 3x standby's last node withholds the last confirmed key (open)
+# A 3x standby's last node withheld the last confirmed key
 
 **Found by** a model testing [the fix for withheld landed keys](confirmed-landed-keys-are-withheld.md).
 
 **Showed** Under steady writes one of three DR nodes went silent. Then it, the log's owner and the primary died. The last key that `HARBOR.WAIT` had confirmed still got `CLUSTERDOWN` after 15 s. No data was lost.
 
-**Cause** A lander confirms a batch before its holders hear of the commit, and a busy one tells them only every 50 ms. The last holder cannot tell that stripe from a torn one.
+**Cause** A lander confirmed a batch before its holders heard of the commit, and a busy one told them only every 50 ms. The last holder could not tell that stripe from a torn one. A sink's own stripes were told in the same way.
 
-**Fix** None. Telling the holders before confirming would add a round trip to every batch. [The reader cannot tell](../no-fix-exists.md#the-last-confirmed-key-of-a-3x-standby).
+**Fix** On a standby that keeps whole copies, an append succeeds only once m+1 holders have answered the note of its commit. If too few do, it fails as any commit may, and is repeated in the spare extent.
+Holders keep the note in memory, so a last node that has also restarted still withholds the stripe until another starts.
 
-**Test** `OpenBug.TheLastNodeWithholdsWhatABusyStreamConfirmedLast` is expected to fail. `ReadsOnly.TheLastNodeShowsAllThatASlowStreamConfirmed` is its control.
+**Test** `ReadsOnly.TheLastNodeShowsAllThatABusyStreamConfirmed`, and `TELL_LATE` in `testkit/model/takeover.pml`.
 
-**Wrong guesses** That one write just before the deaths would show it. After a lull, the holders are told at once.
+**Wrong guesses** That one write just before the deaths would show it. After a lull, the holders were told at once.
 
-**Cost** None.
+**Cost** One round trip within the site, with no sync, and one message to each holder, for each commit of a `3x` standby. It was not timed. Primaries and other codes pay nothing.

@@ -42,6 +42,7 @@
  *   ACK_EARLY          with TRAILERS: acknowledge a stripe before its trailer
  *   TRAILER_UNUSED     with TRAILERS: count the holders that lack the stripe itself
  *   TELL_EARLY         with READS_ONLY: tell the holders of a stripe before it is committed
+ *   TELL_LATE          with READS_ONLY and K=1: acknowledge a stripe before telling the holders, as only a primary may
  *   DEMAND_WITHHELD    with READS_ONLY: later recoverers wait for a stripe that was withheld
  *
  * Rot leaves no trace here. In the code, a holder with a damaged block is no witness against its stripe.
@@ -88,6 +89,8 @@
 
 #ifdef TELL_EARLY
 #define TOLD sent[0]
+#elif defined(TELL_LATE)
+#define TOLD (committed[0] - 1)
 #else
 #define TOLD committed[0]
 #endif
@@ -473,6 +476,8 @@ inline Seal() {
   phase = Recorded
 }
 
+bool shows_confirmed = true;
+
 active proctype Recoverer() {
   do
   :: d_step { epoch < RECOVERERS && phase != Recorded ->
@@ -486,6 +491,10 @@ active proctype Recoverer() {
   :: d_step { phase == Decided ->
        phase = Idle; serving = true; at_most = kept[0];
        j = (TOLD >= kept[0] || in_sight >= K + M -> kept[0] : kept[0] - 1);
+#if K == 1
+       shows_confirmed = j >= committed[0];
+       assert(shows_confirmed);
+#endif
        served[0] = (j > served[0] -> j : served[0]);
        printf("recoverer shows %d\n", j); Settle() }
 #endif

@@ -43,7 +43,8 @@ Task<> LogWriter::Append(std::vector<Chunk> chunks) {
     if (WantsToMove() && SpareReady()) MoveToSpare();
     stripe.predecessor = predecessor_;
     stripe.whole = open_->Whole().to_ullong();
-    if (co_await open_->Append(PackStripe(stripe))) break;
+    using enum ExtentWriter::Telling;
+    if (co_await open_->Append(PackStripe(stripe), TellsOfEachCommit() ? kHolders : kNone)) break;
   }
   NoteStageSince("commit", began);
   predecessor_.reset();
@@ -93,6 +94,12 @@ Task<> LogWriter::CatchUpExtras() {
 uint64_t LogWriter::LengthOf(const Extent& recorded) const {
   if (open_->extent().id == recorded.id) return open_->extent().length;
   return left_ && left_->extent.id == recorded.id ? left_->extent.length : recorded.length;
+}
+
+// What a standby has confirmed must be readable from its last node. Other codes have trailers.
+bool LogWriter::TellsOfEachCommit() const {
+  const Settings& settings = context_.cluster.settings();
+  return settings.code.k == 1 && settings.TakesEntries() && !IsBranchLog(context_.claim.log());
 }
 
 bool LogWriter::WantsToMove() const {
@@ -172,6 +179,7 @@ Task<> LogWriter::TellOfLastCommits() {
       co_await committed_.Wait();
     }
     told = segment_.last;
+    if (TellsOfEachCommit()) continue;
     const Extent& extent = open_->extent();
     for (const Holder& holder : extent.holders) {
       // A call is sent at once.

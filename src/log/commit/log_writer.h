@@ -42,6 +42,7 @@ class LogWriter {
   Task<> CatchUpExtras();
 
  private:
+  bool TellsOfEachCommit() const;
   bool WantsToMove() const;
   bool SpareReady() const { return spare_ && spare_->Sound(); }
   void MoveToSpare();

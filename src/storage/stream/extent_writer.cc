@@ -8,6 +8,8 @@
 namespace harbor {
 namespace {
 
+// It uses no disk.
+constexpr CallOptions kTellCall{Priority::kCommit, 2s};
 constexpr Duration kLookForMoreInterval = 5s;
 
 bool IsAvoidedAsSlow(const Cluster& cluster, NodeId node) {
@@ -82,7 +84,7 @@ Task<std::vector<NodeId>> ExtentWriter::Open(Bytes payload) {
   co_return missing;
 }
 
-Task<bool> ExtentWriter::Append(Bytes payload) {
+Task<bool> ExtentWriter::Append(Bytes payload, Telling telling) {
   if (failed_) co_return false;
   Extent& extent = fresh_.extent;
   const size_t payload_bytes = payload.size();
@@ -92,6 +94,7 @@ Task<bool> ExtentWriter::Append(Bytes payload) {
   try {
     end = co_await Commit(extent.length, std::move(payload));
     if (trailer) end = co_await Commit(end, {});
+    if (telling == Telling::kHolders) co_await TellHolders(end);
   } catch (const Error& error) {
     failed_ = true;
     if (error.fault() == Fault::kFenced) throw;
@@ -115,6 +118,21 @@ Task<uint64_t> ExtentWriter::Commit(uint64_t offset, Bytes payload) {
   const uint64_t end = offset + blocks[0].size();
   co_await feeds_.Append(std::move(blocks));
   co_return end;
+}
+
+Task<> ExtentWriter::TellHolders(uint64_t committed) {
+  Gather<Empty> answers;
+  for (const Holder& holder : extent().holders) {
+    answers.Add(0, cluster_.Call(holder.node, NoteCommitted{holder.copy, committed}, kTellCall));
+  }
+  for (size_t needed = cluster_.settings().code.m + 1; needed > 0;) {
+    auto answer = co_await answers.Next();
+    if (answer->result.ok()) {
+      --needed;
+    } else if (answers.pending() < needed) {
+      *answer->result;
+    }
+  }
 }
 
 bool ExtentWriter::Sound() {

@@ -21,6 +21,10 @@ Task<> AppendToHolders(Cluster& cluster, const Extent& extent, uint64_t offset,
 // only then is the next one sent. So any block of a stripe proves that the one before is committed.
 class ExtentWriter {
  public:
+  // With kHolders, an append succeeds only once m+1 holders know that it is committed. So whichever
+  // m nodes die, an heir that can only read need not withhold it.
+  enum class Telling : uint8_t { kNone, kHolders };
+
   ExtentWriter(Cluster& cluster, DraftExtent fresh, FeedOptions options);
 
   // At its committed length, with all of its holders.
@@ -45,7 +49,7 @@ class ExtentWriter {
   Task<std::vector<NodeId>> Open(Bytes payload);
   // Yields false, now and from then on, if the stripe or its trailer did not commit. The extent's
   // length then has neither. Throws kFenced.
-  Task<bool> Append(Bytes payload);
+  Task<bool> Append(Bytes payload, Telling telling = Telling::kNone);
   bool failed() const { return failed_; }
   // Whether a new extent would be no better: no holder has failed or is down, restarted, leaving,
   // or needlessly full or slow, and it has the extra holders that it could have.
@@ -54,6 +58,7 @@ class ExtentWriter {
  private:
   // Yields where the stripe ends.
   Task<uint64_t> Commit(uint64_t offset, Bytes payload);
+  Task<> TellHolders(uint64_t committed);
   bool Runs(size_t place) const;
   bool Fit(size_t place) const;
   bool CouldHaveMoreHolders();

@@ -1,6 +1,5 @@
 // What a takeover below full width shows of a stripe that too few holders have.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/members/landing_streams.h"
@@ -578,13 +577,13 @@ TEST(ReadsOnly, TheLastNodeShowsAllThatASlowStreamConfirmed) {
   EXPECT_EQ(TriesThatWithholdAConfirmedWrite(100ms), 0);
 }
 
-TEST(OpenBug, TheLastNodeWithholdsWhatABusyStreamConfirmedLast) {
+TEST(ReadsOnly, TheLastNodeShowsAllThatABusyStreamConfirmed) {
   int withheld = 0;
-  // It shows only at some rhythms, and any change of timing shifts those.
+  // A late note would show only at some rhythms, and any change of timing shifts those.
   for (const Duration pause : {2ms, 5ms, 20ms, 25ms}) {
     withheld += TriesThatWithholdAConfirmedWrite(pause);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(withheld, 0), "withheld");
+  EXPECT_EQ(withheld, 0);
 }
 
 // Clients' ports hold a request that gets kNotOwner, and send it again.
