@@ -158,7 +158,14 @@ void Call::Run(const Command& command) const {
   if (keepers != nullptr)
     command.ForEachKey(args, [this](BytesView key) { keepers->NoteKey(key); });
   const size_t bytes_before = command.dictates ? data.effects().size() : 0;
-  command.on_keys(*this);
+  const Reply::Mark start = reply.mark();
+  try {
+    command.on_keys(*this);
+  } catch (const Rejection&) {
+    // Behind half of a reply, the error would put the connection out of step.
+    reply.ReturnTo(start);
+    throw;
+  }
   if (command.dictates && data.effects().size() == bytes_before) {
     data.AddNote({EffectKind::kNoteWrite, args[command.keys.first]});
   }

@@ -85,6 +85,7 @@ void RequestJob::Answer(const RequestList::Request& request, Transaction& transa
     NoteError(abort.what());
   } catch (const NeedsThread&) {
     undo();
+    blocking_ = plan_.blocking;  // The next run may see a later state.
     throw;
   } catch (const Starved& starved) {
     undo();
