@@ -1,4 +1,4 @@
-// Commands without keys, in a transaction that does not run.
+// Transactions that do not run.
 
 #include "testkit/fakes/session_fixture.h"
 
@@ -23,6 +23,16 @@ TEST_F(AbortedMultiTest, ChangesNothing) {
   EXPECT_THAT(caller.Ask(queued + "SET b 1;EXEC"), HasSubstr(" -"));
   EXPECT_EQ(caller.Ask("CLIENT GETNAME"), "$6 before");
   EXPECT_FALSE(other.session().killed());
+}
+
+TEST_F(AbortedMultiTest, NothingBehindAWatchGetsAnErrorOnWhichLibrariesReconnect) {
+  caller.Ask("WATCH b");
+  router.store(0).rows->unreadable = true;
+  for (const char* command : {"GET {b}hold", "WATCH {b}hold"}) {
+    EXPECT_EQ(caller.Ask(command),
+              "-ERR the watched transaction cannot go on now: five blocks are lost");
+  }
+  EXPECT_EQ(caller.Ask("UNWATCH;GET b"), "+OK -CLUSTERDOWN five blocks are lost");
 }
 
 TEST_F(AbortedMultiTest, OneThatRunsKeepsItsOrder) {

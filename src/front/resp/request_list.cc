@@ -16,11 +16,19 @@ void RequestList::Request::Refuse(std::string_view error, Reply& reply) const {
   } else if (watched && error.starts_with("CLUSTERDOWN ")) {
     reply.Error(fmt::format("EXECABORT Transaction discarded because of: {}", error));
   } else {
-    reply.Error(error);
+    reply.Error(behind_watch ? ErrorBehindWatch(error) : error);
   }
 }
 
-void RequestList::Add(const Command* command, Args args, uint16_t slot, Protocol protocol) {
+std::string ErrorBehindWatch(std::string_view error) {
+  constexpr std::string_view kRetried = "CLUSTERDOWN ";
+  if (!error.starts_with(kRetried)) return std::string(error);
+  return fmt::format("ERR the watched transaction cannot go on now: {}",
+                     error.substr(kRetried.size()));
+}
+
+void RequestList::Add(const Command* command, Args args, uint16_t slot, Protocol protocol,
+                      bool behind_watch) {
   const uint32_t first_arg = arg_bounds_.size() - 1;
   for (const BytesView arg : args) {
     text_.append(arg);
@@ -28,7 +36,8 @@ void RequestList::Add(const Command* command, Args args, uint16_t slot, Protocol
   }
   blind_ = blind_ && command != nullptr && command->blind != nullptr && command->blind(args);
   has_script_ |= command != nullptr && command->keys.counted;
-  Push({command, nullptr, first_arg, static_cast<uint32_t>(args.size()), slot, protocol});
+  Push({command, nullptr, first_arg, static_cast<uint32_t>(args.size()), slot, protocol,
+        behind_watch});
 }
 
 void RequestList::Add(std::shared_ptr<const Multi> multi, uint16_t slot, Protocol protocol) {

@@ -18,13 +18,15 @@ class RequestList {
     uint32_t arg_count;
     uint16_t slot;
     Protocol protocol;
+    bool behind_watch = false;  // It came between a WATCH and its MULTI.
 
     bool writes() const;
     // Answers that it did nothing.
     void Refuse(std::string_view error, Reply& reply) const;
   };
 
-  void Add(const Command* command, Args args, uint16_t slot, Protocol protocol);
+  void Add(const Command* command, Args args, uint16_t slot, Protocol protocol,
+           bool behind_watch = false);
   void Add(std::shared_ptr<const Multi> multi, uint16_t slot, Protocol protocol);
 
   const std::vector<Request>& requests() const { return requests_; }
@@ -49,6 +51,10 @@ class RequestList {
   bool blind_ = true;
   bool has_script_ = false;
 };
+
+// An error as a connection that watches keys must get it. On CLUSTERDOWN a library would go on with
+// a new connection, where nothing is watched.
+std::string ErrorBehindWatch(std::string_view error);
 
 // What EXEC runs.
 struct Multi {

@@ -227,7 +227,7 @@ void Session::Dispatch(Args args, Reply& reply) {
       const uint16_t slot = client_.SlotFor(command, args);
       const bool may_block = command.may_block && command.may_block(args);
       pipeline_.Extend(slot, client_.service(), may_block)
-          .Add(&command, args, slot, client_.protocol);
+          .Add(&command, args, slot, client_.protocol, client_.watching.slot.has_value());
     } else if (command.overlaps) {
       StartWait(command, args);
     } else if (command.alone) {
@@ -319,13 +319,16 @@ Task<Bytes> Session::Answer(const Command& command, const std::vector<Bytes>& wo
   const std::vector<BytesView> args(words.begin(), words.end());
   Bytes text;
   Reply reply(text, client_.protocol);
+  const auto refuse = [&](std::string_view error) {
+    text.clear();
+    reply.Error(client_.watching.slot ? ErrorBehindWatch(error) : error);
+  };
   try {
     co_await command.alone(client_, args, reply);
   } catch (const Rejection& rejection) {
-    reply.Error(rejection.what());
+    refuse(rejection.what());
   } catch (const Error& error) {
-    text.clear();
-    reply.Error(ErrorText(error));
+    refuse(ErrorText(error));
   }
   node_.counters.errors += reply.errors();
   co_return text;
