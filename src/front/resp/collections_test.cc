@@ -138,6 +138,25 @@ TEST_F(CollectionsTest, AScanOfASetMissesNoMemberThatStays) {
   EXPECT_TRUE(std::ranges::all_of(left, [&](const auto& member) { return seen.contains(member); }));
 }
 
+TEST_F(CollectionsTest, AScanOfASetMissesNothingIfItIsLaidOutAgainOrItsCursorIsLost) {
+  for (const bool loses_cursor : {false, true}) {
+    caller.Ask("DEL b");
+    AskWithNumbers({"SADD", "b"}, 2000);
+    std::set<std::string> seen;
+    std::string cursor = "0";
+    for (int page = 0; page == 0 || cursor != "0"; ++page) {
+      const auto words = Words(caller.Ask(fmt::format("SSCAN b {} COUNT 500", cursor)));
+      cursor = words[0];
+      seen.insert(words.begin() + 1, words.end());
+      if (page > 0) continue;
+      caller.Ask("EVAL \"for i=1999,0,-1 do redis.call('SADD',KEYS[1],i) end\" 1 {b}new");
+      ASSERT_EQ(caller.Ask("RENAME {b}new b"), "+OK");
+      if (loses_cursor) cursor = "1500";
+    }
+    EXPECT_EQ(seen.size(), 2000) << loses_cursor;
+  }
+}
+
 TEST_F(CollectionsTest, AStreamThatIsTrimmedRoughlyStaysNearItsLength) {
   caller.Ask(
       "EVAL \"for i=1,1234 do redis.call('XADD',KEYS[1],'MAXLEN','~',1000,'*','f',i) end\" 1 b");

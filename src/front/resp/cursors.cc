@@ -21,11 +21,16 @@ uint64_t Cursors::Save(Place place, uint64_t previous) {
 }
 
 Cursors::Place Cursors::Load(uint64_t cursor) {
+  std::optional<Place> place = Find(cursor);
+  if (!place)
+    Reject("ERR invalid cursor: it has expired or is from another node; start again from 0");
+  return std::move(*place);
+}
+
+std::optional<Cursors::Place> Cursors::Find(uint64_t cursor) {
   const std::lock_guard lock(mutex_);
   const auto found = by_cursor_.find(cursor);
-  if (found == by_cursor_.end()) {
-    Reject("ERR invalid cursor: it has expired or is from another node; start again from 0");
-  }
+  if (found == by_cursor_.end()) return std::nullopt;
   const Saved& saved = *found->second;
   Forget(saved.previous);
   return saved.place;

@@ -2,6 +2,7 @@
 
 #include <list>
 #include <mutex>
+#include <optional>
 #include <random>
 #include <unordered_map>
 
@@ -27,6 +28,8 @@ class Cursors {
   // Throws a Rejection if the cursor is unknown. A cursor may be used again until its successor has
   // been, so that a client can repeat a call whose reply it lost.
   Place Load(uint64_t cursor);
+  // The same, but an unknown cursor gives nothing.
+  std::optional<Place> Find(uint64_t cursor);
 
  private:
   struct Saved {

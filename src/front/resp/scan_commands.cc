@@ -90,55 +90,71 @@ class PageMeter {
   size_t bytes_ = 0;
 };
 
-template <Type kType, MemberKind kMember>
-void ScanByName(const Call& call) {
-  const BytesView key = call.args[1];
-  const uint64_t cursor = CursorArg(call.args[2]);
-  const uint64_t size = call.Get(key, kType).field_count;
-  if (size == 0) return ReplyPage(call.reply, 0, {});
-  const ScanOptions options = ParseOptions(call.args.subspan(3), kType);
-  const Bytes subject = fmt::format("{} {}", TypeName(kType), key);
-  const Cursors::Place place = cursor == 0 ? Cursors::Place{subject} : call.cursors.Load(cursor);
-  if (place.subject != subject) Reject("ERR invalid cursor: it is not for this key");
-
-  PageMeter meter(size <= kSmallHashFields ? kSmallHashFields : options.count);
+// Members go in the order of their names, which no write or promotion can change.
+void ReplyMembers(const Call& call, MemberKind kind, const ScanOptions& options, uint64_t cursor,
+                  const Cursors::Place& place) {
+  PageMeter meter(options.count);
   std::vector<Bytes> items;
-  const auto visit = [&](BytesView field, BytesView value) {
-    if (!meter.Admit(field.size() + value.size())) return false;
-    if (!GlobMatches(options.pattern, field)) return true;
-    items.emplace_back(field);
-    if (kMember == MemberKind::kScore) {
-      items.push_back(ScoreText(DecodeScore(value)));
-    } else if (options.values) {
-      items.emplace_back(value);
-    }
+  const auto visit = [&](BytesView name, BytesView value) {
+    if (!meter.Admit(name.size() + value.size())) return false;
+    if (!GlobMatches(options.pattern, name)) return true;
+    items.emplace_back(name);
+    if (kind == MemberKind::kScore) items.push_back(ScoreText(DecodeScore(value)));
+    if (kind == MemberKind::kField && options.values) items.emplace_back(value);
     return true;
   };
-  const std::optional<Bytes> next = call.data.ScanMemberPage(key, kMember, place.from, visit);
+  const std::optional<Bytes> next = call.data.ScanMemberPage(call.args[1], kind, place.from, visit);
   // A script may be run again, so the cursor that it was given must outlive those that follow.
   const bool was_given = call.last_cursor != nullptr && *call.last_cursor != cursor;
   const uint64_t following =
-      next ? call.cursors.Save({subject, 0, *next}, was_given ? 0 : cursor) : 0;
+      next ? call.cursors.Save({place.subject, 0, *next}, was_given ? 0 : cursor) : 0;
   if (call.last_cursor != nullptr) *call.last_cursor = following;
   ReplyPage(call.reply, following, items);
 }
 
-// The cursor is the number of places that are left. It goes down, since members move only down.
+Cursors::Place StartOf(Type type, BytesView key) {
+  return {fmt::format("{} {}", TypeName(type), key)};
+}
+
+template <Type kType, MemberKind kMember>
+void ScanByName(const Call& call) {
+  const uint64_t cursor = CursorArg(call.args[2]);
+  const uint64_t size = call.Get(call.args[1], kType).field_count;
+  if (size == 0) return ReplyPage(call.reply, 0, {});
+  ScanOptions options = ParseOptions(call.args.subspan(3), kType);
+  if (size <= kSmallHashFields) options.count = kSmallHashFields;
+  const Cursors::Place start = StartOf(kType, call.args[1]);
+  const Cursors::Place place = cursor == 0 ? start : call.cursors.Load(cursor);
+  if (place.subject != start.subject) Reject("ERR invalid cursor: it is not for this key");
+  ReplyMembers(call, kMember, options, cursor, place);
+}
+
+// Nothing if the set does not fit one page. Unlike a scan by name, it meets no removed member.
+std::optional<std::vector<Bytes>> WholeSmallSet(const MemberSet& set, BytesView pattern) {
+  if (set.size() > kSmallSetMembers) return std::nullopt;
+  PageMeter meter(kSmallSetMembers);
+  std::vector<Bytes> items;
+  bool fits = true;
+  set.Visit([&](BytesView member) {
+    if (GlobMatches(pattern, member)) items.emplace_back(member);
+    return fits = meter.Admit(member.size());
+  });
+  return fits ? std::optional(std::move(items)) : std::nullopt;
+}
+
+// Its cursors never fail: one that this node does not know starts the scan again.
 void SScan(const Call& call) {
   const uint64_t cursor = CursorArg(call.args[2]);
   const auto set = Open<MemberSet>(call);
   if (!set.exists()) return ReplyPage(call.reply, 0, {});
   const ScanOptions options = ParseOptions(call.args.subspan(3), Type::kSet);
-  PageMeter meter(set.size() <= kSmallSetMembers ? kSmallSetMembers : options.count);
-  uint64_t left = cursor == 0 ? set.size() : std::min(cursor, set.size());
-  std::vector<Bytes> items;
-  set.Visit(left, ScanOrder::kDescending, [&](BytesView member) {
-    if (!meter.Admit(member.size())) return false;
-    --left;
-    if (GlobMatches(options.pattern, member)) items.emplace_back(member);
-    return true;
-  });
-  ReplyPage(call.reply, left, items);
+  if (const auto whole = WholeSmallSet(set, options.pattern))
+    return ReplyPage(call.reply, 0, *whole);
+  const Cursors::Place start = StartOf(Type::kSet, call.args[1]);
+  const std::optional<Cursors::Place> place = call.cursors.Find(cursor);
+  const bool goes_on = place && place->subject == start.subject;
+  ReplyMembers(call, MemberKind::kSetMember, options, goes_on ? cursor : 0,
+               goes_on ? *place : start);
 }
 
 // A page of one log's keys. Strings and collections go forward together: one after the other would
