@@ -293,7 +293,10 @@ class KeyCount final : public Job {
 };
 
 Task<> DbSize(Client& client, Args /*args*/, Reply& reply) {
-  if (client.BelongsElsewhere()) Reject("ERR this node is not the primary's; read the slot map");
+  const auto require_own_site = [&] {
+    if (client.BelongsElsewhere()) Reject("ERR this node is not the primary's; read the slot map");
+  };
+  require_own_site();
   uint64_t keys = 0;
   for (const uint32_t log : ShownLogs(client.node)) {
     std::shared_ptr<KeyCount> count;
@@ -304,6 +307,8 @@ Task<> DbSize(Client& client, Args /*args*/, Reply& reply) {
       keys += count->keys;
     } catch (const Rejection& rejection) {
       if (!rejection.redirects()) throw;
+      // A fellow node counts the log in its place, but another site's is not asked.
+      require_own_site();
     }
   }
   reply.Integer(keys);

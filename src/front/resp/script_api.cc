@@ -26,6 +26,13 @@ struct Run {
   // Of the replies that the script gets.
   Protocol protocol = Protocol::kResp2;
   uint64_t last_cursor = 0;
+  std::optional<int64_t> date_us;
+
+  // Scripts name things by TIME, so those of one commit must not share it.
+  int64_t DateUs() {
+    if (!date_us) date_us = call.data.time().Date() * 1000 + call.data.TakeMicroseconds();
+    return *date_us;
+  }
 };
 
 constexpr char kRunName[] = "run";
@@ -75,7 +82,7 @@ void RunCommand(Run& run, Args args, Reply& reply) {
   if (!command->Takes(args.size())) {
     Reject("ERR Wrong number of args calling Redis command from script");
   }
-  if (command->name == "time") return ReplyTime(call.data.time().Date(), reply);
+  if (command->name == "time") return ReplyTime(run.DateUs(), reply);
   if (command->name == "ping") return ReplyPing(args, reply);
   if (command->on_keys == nullptr || command->keys.counted) {
     Reject("ERR This Redis command is not allowed from script");

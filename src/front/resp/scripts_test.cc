@@ -33,6 +33,15 @@ TEST_F(ScriptsTest, AScriptIsOneEntry) {
   EXPECT_EQ(router.log(1).last(), 1);
 }
 
+TEST_F(ScriptsTest, EachHasATimeOfItsOwn) {
+  const Bytes call = Encode({"EVAL",
+                             "for _ = 1, 2 do local t = redis.call('TIME') "
+                             "redis.call('SADD', 'a', t[1] .. '.' .. t[2]) end",
+                             "1", "a"});
+  caller().SendBytes(call + call + call);
+  EXPECT_EQ(Ask("SCARD a"), "$-1 $-1 $-1 :3");
+}
+
 TEST_F(ScriptsTest, OneThatFailsChangesNothing) {
   options.script_timeout = 200ms;
   options.max_reply_bytes = 2 * kMiB;

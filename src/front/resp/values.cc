@@ -50,10 +50,10 @@ void ReplyPing(Args args, Reply& reply) {
   args.size() == 2 ? reply.Bulk(args[1]) : reply.Status("PONG");
 }
 
-void ReplyTime(WallMs now_ms, Reply& reply) {
+void ReplyTime(int64_t date_us, Reply& reply) {
   reply.Array(2);
-  reply.Bulk(fmt::to_string(now_ms / 1000));
-  reply.Bulk(fmt::to_string(now_ms % 1000 * 1000));
+  reply.Bulk(fmt::to_string(date_us / 1'000'000));
+  reply.Bulk(fmt::to_string(date_us % 1'000'000));
 }
 
 }  // namespace harbor::resp

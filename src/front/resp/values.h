@@ -22,7 +22,7 @@ Bytes AddFloats(long double value, long double increment);
 
 // These answer PING and TIME, for clients and for scripts.
 void ReplyPing(Args args, Reply& reply);
-void ReplyTime(WallMs now_ms, Reply& reply);
+void ReplyTime(int64_t date_us, Reply& reply);
 
 // How a command states an expiry.
 struct TimeUnit {
