@@ -165,5 +165,17 @@ TEST_F(Sandbox, StringFunctionsAgreeWithLuasOwn) {
   }
 }
 
+// The numbers are those of Redis 7.0.15.
+TEST_F(Sandbox, ASeedGivesTheNumbersOfRedis) {
+  EXPECT_EQ(Run("local drawn = {} for seed = 1, 5 do math.randomseed(seed) "
+                "drawn[seed] = math.random(100) end return table.concat(drawn, ' ')"),
+            "5 92 79 66 53");
+}
+
+TEST_F(Sandbox, JsonThatFitsIsDecoded) {
+  EXPECT_EQ(Run(R"(return #cjson.decode('"\\"' .. ('[,:'):rep(3e5) .. '"'))"), "900001");
+  EXPECT_EQ(Run("return #cjson.decode('[' .. ('1,'):rep(3e5) .. '1]')"), "300001");
+}
+
 }  // namespace
 }  // namespace harbor::sandbox

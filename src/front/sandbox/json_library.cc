@@ -1,8 +1,6 @@
 // cjson. Its buffers are outside Lua's heap, and leak if an allocation fails, so each call first
 // makes sure of room for all that it will need.
 
-#include <algorithm>
-
 #include "front/sandbox/libraries.h"
 #include "front/sandbox/meter.h"
 
@@ -16,8 +14,11 @@ namespace {
 constexpr int kMaxDepth = 1000;
 // A number, or a key with the nulls that may pad a sparse array.
 constexpr size_t kEncodedItemBytes = 32;
-// A table, or a string's header and its place in one.
-constexpr size_t kDecodedItemBytes = 96;
+// What decoding allocates at most. Tables grow by doubling.
+constexpr size_t kTableBytes = 64;
+constexpr size_t kStringHeaderBytes = 48;
+constexpr size_t kElementBytes = 32;
+constexpr size_t kFieldNameBytes = 48;
 
 // Tables that share their parts can stand for text of any length.
 void CountEncoded(lua_State* lua, int index, int depth, Meter::Held& held) {
@@ -53,12 +54,24 @@ int Encode(lua_State* lua) {
   return CallLeniently(lua);
 }
 
+size_t MostDecodedBytes(BytesView text) {
+  size_t bytes = 2 * text.size();
+  for (size_t i = 0; i < text.size(); ++i) {
+    if (text[i] == '[' || text[i] == '{') bytes += kTableBytes + kElementBytes;
+    if (text[i] == ',') bytes += kElementBytes;
+    if (text[i] == ':') bytes += kFieldNameBytes;
+    if (text[i] != '"') continue;
+    bytes += kStringHeaderBytes;
+    for (++i; i < text.size() && text[i] != '"'; ++i) {
+      i += text[i] == '\\';
+    }
+  }
+  return bytes;
+}
+
 int Decode(lua_State* lua) {
-  const BytesView text = TextAt(lua, 1);
-  const auto starts_item = [](char c) { return c == '[' || c == '{' || c == ',' || c == ':'; };
   // Not held during the call, when the allocator counts it.
-  Meter::Held(lua).Add(2 * text.size() +
-                       kDecodedItemBytes * std::ranges::count_if(text, starts_item));
+  Meter::Held(lua).Add(MostDecodedBytes(TextAt(lua, 1)));
   return CallLeniently(lua);
 }
 

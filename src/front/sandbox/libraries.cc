@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <boost/random/linear_congruential.hpp>
+#include <cmath>
 #include <random>
 
 #include "front/sandbox/meter.h"
@@ -81,22 +83,24 @@ int Sort(lua_State* lua) {
   return CallWrapped(lua);
 }
 
-// Lua's would share the C library's generator with every other thread.
-std::minstd_rand& Generator(lua_State* lua) {
-  return *static_cast<std::minstd_rand*>(lua_touserdata(lua, lua_upvalueindex(1)));
+// Lua's would share the C library's generator with every other thread. This one, and its
+// scaling, give the numbers that Redis gives for a seed.
+boost::rand48& Generator(lua_State* lua) {
+  return *static_cast<boost::rand48*>(lua_touserdata(lua, lua_upvalueindex(1)));
 }
 
 int Random(lua_State* lua) {
   const int count = lua_gettop(lua);
   if (count > 2) Raise(lua, "wrong number of arguments");
+  const double share = static_cast<double>(Generator(lua)() % INT32_MAX) / INT32_MAX;
   if (count == 0) {
-    lua_pushnumber(lua, std::uniform_real_distribution<>()(Generator(lua)));
+    lua_pushnumber(lua, share);
     return 1;
   }
   const int low = count == 2 ? luaL_checkint(lua, 1) : 1;
   const int high = luaL_checkint(lua, count);
   luaL_argcheck(lua, low <= high, count, "interval is empty");
-  lua_pushinteger(lua, std::uniform_int_distribution<>(low, high)(Generator(lua)));
+  lua_pushnumber(lua, std::floor(share * (1.0 + high - low)) + low);
   return 1;
 }
 
@@ -159,7 +163,7 @@ void OpenTable(lua_State* lua) {
 
 void OpenMath(lua_State* lua) {
   Open(lua, luaopen_math);
-  new (lua_newuserdata(lua, sizeof(std::minstd_rand))) std::minstd_rand(std::random_device()());
+  new (lua_newuserdata(lua, sizeof(boost::rand48))) boost::rand48(std::random_device()());
   lua_pushvalue(lua, -1);
   lua_pushcclosure(lua, Random, 1);
   lua_setfield(lua, -3, "random");
