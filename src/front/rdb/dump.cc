@@ -109,7 +109,8 @@ class BodyParser {
 
 }  // namespace
 
-std::optional<Bytes> Dump(Transaction& data, BytesView key) {
+std::optional<Bytes> Dump(Transaction& data, BytesView key,
+                          const std::function<void(size_t)>& reserve) {
   Bytes dump;
   ValueWriter writer;
   PartCursor cursor;
@@ -127,6 +128,7 @@ std::optional<Bytes> Dump(Transaction& data, BytesView key) {
       Fail(Fault::kInvalid, "the dump would be over the limit of {} MiB; use 'harbor export'",
            kMaxValueBytes / kMiB);
     }
+    reserve(dump.size());
   } while (cursor.kind);
   return dump;
 }

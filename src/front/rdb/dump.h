@@ -8,7 +8,9 @@
 namespace harbor::rdb {
 
 // Nothing if the key does not exist. Throws kInvalid if the dump would be too large for a value.
-std::optional<Bytes> Dump(Transaction& data, BytesView key);
+// `reserve` is told of the memory that the dump holds as it grows, and may throw.
+std::optional<Bytes> Dump(
+    Transaction& data, BytesView key, const std::function<void(size_t)>& reserve = [](size_t) {});
 
 // Nothing if the checksum is wrong. The codes that Harbor reads mean the same in every version.
 std::optional<BytesView> BodyOf(BytesView dump);

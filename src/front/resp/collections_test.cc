@@ -207,6 +207,53 @@ TEST_F(CollectionsTest, ALongWriteIsRefusedWholeButALongListCanBeTrimmed) {
   EXPECT_EQ(StoredRows(), 3);
 }
 
+TEST_F(CollectionsTest, LongStringsAndFieldsCountTowardsTheLimitOfATransaction) {
+  caller.SendBytes(Encode({"SET", "b", Bytes(kMiB, 'x')}) +
+                   Encode({"HSET", "{b}h", "f", Bytes(kMiB, 'x')}));
+  for (const char* read : {"'STRLEN','b'", "'HSTRLEN','{b}h','f'"}) {
+    EXPECT_THAT(caller.Ask(fmt::format("EVAL \"for i=1,600 do redis.call({}) end\" 1 b", read)),
+                HasSubstr("-ERR a write, transaction or script may pass over at most"));
+  }
+}
+
+TEST_F(CollectionsTest, ALongReadOfAHashLeavesTheLogsTurn) {
+  AskWithNumbers({"HSET", "b"}, 40'000);
+  FakeLog& log = router.log(0);
+  log.manual = true;
+  caller.Send("SET {b}x 1;HKEYS b");
+  log.RunNext();
+  EXPECT_EQ(caller.Replies().substr(0, 9), "+OK");
+  ASSERT_EQ(log.pending.size(), 1);
+  EXPECT_TRUE(log.pending[0].read);
+}
+
+TEST_F(CollectionsTest, ASetWithinTheLimitsCanBeRenamed) {
+  AskWithNumbers({"SADD", "b"}, 400'000);
+  EXPECT_EQ(caller.Ask("RENAME b {b};SCARD {b}"), "+OK :400000");
+}
+
+TEST_F(CollectionsTest, ATrimDeletesByNameIfItCannotStoreWhatItKeeps) {
+  for (int i = 0; i < 3; ++i) {
+    caller.SendBytes(Encode({"RPUSH", "b", Bytes(12 * kMiB, 'x')}));
+  }
+  AskWithNumbers({"RPUSH", "b"}, 110'000);
+  EXPECT_EQ(caller.Ask("LTRIM b 0 2;LLEN b"), "+OK :3");
+
+  AskWithNumbers({"RPUSH", "{b}small"}, 110'000);
+  router.log(0).SetDisksFull(true);
+  EXPECT_EQ(caller.Ask("LTRIM {b}small 1 1;LRANGE {b}small 0 -1"), "+OK *1 $1 1");
+}
+
+TEST_F(CollectionsTest, ADumpAsksForRoomAsItGrows) {
+  for (int i = 0; i < 200; ++i) {
+    caller.SendBytes(Encode({"RPUSH", "b", Bytes(100'000, 'x')}));
+  }
+  node().jobs->budget.SetLimit(2 * kMiB, /*takes_large_values=*/true);
+  const size_t jobs = router.log(0).jobs;
+  EXPECT_THAT(caller.Ask("DUMP b"), HasSubstr("-ERR the dump would be over the limit"));
+  EXPECT_EQ(router.log(0).jobs, jobs + 2) << "the first must stop for lack of room";
+}
+
 TEST_F(CollectionsTest, AMemberThatIsTooLongChangesNothing) {
   for (const std::vector<Bytes>& words : {std::vector<Bytes>{"SADD", "b", "x", Bytes(65'529, 'm')},
                                           {"ZADD", "b", "1", "x", "2", Bytes(65'529, 'm')}}) {

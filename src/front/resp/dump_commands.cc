@@ -7,7 +7,8 @@ namespace harbor::resp {
 namespace {
 
 void Dump(const Call& call) {
-  const std::optional<Bytes> dump = rdb::Dump(call.data, call.args[1]);
+  const std::optional<Bytes> dump =
+      rdb::Dump(call.data, call.args[1], [&](size_t bytes) { call.reply.Reserve(bytes); });
   dump ? call.reply.Bulk(*dump) : call.reply.Nil();
 }
 

@@ -41,6 +41,7 @@ void RequestJob::Run(Transaction& transaction) {
       break;
     }
   }
+  transaction.AllowRows(UINT64_MAX);  // For the batch's other jobs.
   args_ = std::vector<BytesView>();
 }
 

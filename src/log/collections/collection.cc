@@ -102,9 +102,11 @@ void CopyCollection(Transaction& data, BytesView from, Transaction::Key header, 
   data.StartCollection(to);
   for (const MemberKind member : MemberKindsOf(header.type)) {
     MovedRows moved;
-    data.ScanMembers(from, {member}, ScanOrder::kAscending, [&](BytesView name, BytesView value) {
-      moved.Add(name, value);
-      return true;
+    data.ReadUncounted([&] {
+      data.ScanMembers(from, {member}, ScanOrder::kAscending, [&](BytesView name, BytesView value) {
+        moved.Add(name, value);
+        return true;
+      });
     });
     for (const auto& [name, value] : moved.rows()) {
       data.ChangeMembers({KindThatPuts(member), to, name, value});

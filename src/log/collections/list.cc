@@ -9,6 +9,8 @@ namespace {
 constexpr uint64_t kMostLookups = 4;
 // A trim that would delete more than this writes what it keeps again, if that is less.
 constexpr uint64_t kMostTrimmedByName = 100'000;
+// At most: an element's kind, place and lengths.
+constexpr size_t kBytesPerEffect = 20;
 
 // From that end towards the other.
 int64_t Inward(ScanOrder end) { return end == List::kHead ? 1 : -1; }
@@ -16,7 +18,9 @@ int64_t Inward(ScanOrder end) { return end == List::kHead ? 1 : -1; }
 }  // namespace
 
 List::List(Transaction& data, BytesView key, Transaction::Key found)
-    : Collection(data, key, std::move(found), kType), coming_(data.coming_rows()) {
+    : Collection(data, key, std::move(found), kType),
+      coming_(data.coming_rows()),
+      disks_are_full_(data.DisksAreFull()) {
   if (exists()) bounds_ = ListBounds::Decode(summary());
 }
 
@@ -105,20 +109,28 @@ void List::Set(uint64_t index, BytesView element) {
 }
 
 void List::Trim(uint64_t first, uint64_t count) {
-  if (size_ - count <= std::max(kMostTrimmedByName, count)) {
-    Drop(kTail, size_ - first - count);
-    return Drop(kHead, first);
-  }
-  MovedRows kept;
+  if (size_ - count > std::max(kMostTrimmedByName, count) && WriteAgainOnly(first, count)) return;
+  Drop(kTail, size_ - first - count);
+  Drop(kHead, first);
+}
+
+// Changes nothing, and yields false, if those elements cannot be stored in one entry now.
+bool List::WriteAgainOnly(uint64_t first, uint64_t count) {
+  if (count > 0 && disks_are_full_) return false;
+  std::vector<Bytes> kept;
+  size_t bytes = 2 * key().size() + kKiB;  // For the other effects.
   Visit(kHead, first, count, [&](BytesView element) {
-    kept.Add({}, element);
-    return true;
+    kept.emplace_back(element);
+    bytes += kBytesPerEffect + key().size() + element.size();
+    return bytes <= kMaxEntryBytes;
   });
+  if (bytes > kMaxEntryBytes) return false;
   EraseAll();
   bounds_.head = bounds_.tail;
-  for (const auto& [name, element] : kept.rows()) {
+  for (const Bytes& element : kept) {
     Push(kTail, element);
   }
+  return true;
 }
 
 uint64_t List::Remove(ScanOrder end, BytesView element, uint64_t most) {

@@ -44,8 +44,10 @@ class List : public Collection {
   void VisitPlaces(ScanOrder end, uint64_t skip, uint64_t count, const PlaceVisitor& visit) const;
   int64_t PlaceOf(ScanOrder end, uint64_t index) const;
   void Drop(ScanOrder end, uint64_t count);
+  bool WriteAgainOnly(uint64_t first, uint64_t count);
 
   ComingRows* coming_;
+  bool disks_are_full_;
   ListBounds bounds_;
 };
 

@@ -38,6 +38,7 @@ Transaction::Key KeyReader::StoredString(BytesView key) {
   const Bytes row_key = RowKey(RowKind::kString, key);
   std::optional<Bytes> stored = rows().Get(row_key);
   if (!stored) return {};
+  PassOver(0, stored->size());
   const Row row = ParseRow(row_key, *stored);
   stored->erase(0, stored->size() - row.value.size());
   return {.type = Type::kString, .deadline = row.deadline, .value = std::move(*stored)};
@@ -68,16 +69,21 @@ Transaction::Key KeyReader::Get(BytesView key) {
 
 std::optional<Bytes> KeyReader::GetMember(BytesView key, MemberKind member, BytesView name) {
   std::optional<Bytes> value = rows().Get(MemberRowKey(key, member, name));
-  if (member != MemberKind::kField) PassRow(key.size() + name.size() + (value ? value->size() : 0));
+  PassOver(member != MemberKind::kField, key.size() + name.size() + (value ? value->size() : 0));
   return value;
+}
+
+RowVisitor KeyReader::Counting(size_t prefix_bytes, const FieldVisitor& visit) {
+  return [this, prefix_bytes, &visit](BytesView row_key, BytesView value) {
+    PassOver(1, row_key.size() + value.size());
+    return visit(row_key.substr(prefix_bytes), value);
+  };
 }
 
 void KeyReader::ScanFields(BytesView key, BytesView from, const FieldVisitor& visit) {
   const Bytes prefix = RowKey(RowKind::kField, key);
   rows().Scan(RowKey(RowKind::kField, key, from), PrefixEnd(prefix),
-              [&](BytesView row_key, BytesView value) {
-                return visit(row_key.substr(prefix.size()), value);
-              });
+              Counting(prefix.size(), visit));
 }
 
 void KeyReader::ScanMembers(BytesView key, const MemberRange& range, ScanOrder order,
@@ -86,10 +92,7 @@ void KeyReader::ScanMembers(BytesView key, const MemberRange& range, ScanOrder o
   const Bytes from = prefix + range.from;
   const Bytes to = range.to.empty() ? PrefixEnd(prefix) : prefix + range.to;
   if (from >= to) return;
-  const RowVisitor on_row = [&](BytesView row_key, BytesView value) {
-    PassRow(row_key.size() + value.size());
-    return visit(row_key.substr(prefix.size()), value);
-  };
+  const RowVisitor on_row = Counting(prefix.size(), visit);
   order == ScanOrder::kAscending ? rows().Scan(from, to, on_row)
                                  : rows().WalkBack(from, to, on_row, nullptr);
 }
@@ -98,9 +101,7 @@ std::optional<Bytes> KeyReader::ScanMemberPage(BytesView key, MemberKind member,
                                                const FieldVisitor& visit) {
   const Bytes prefix = MemberRowKey(key, member);
   const auto next = ScanPage(rows(), prefix + Bytes(from), PrefixEnd(prefix), kMostRows,
-                             [&](BytesView row_key, BytesView value) {
-                               return visit(row_key.substr(prefix.size()), value);
-                             });
+                             Counting(prefix.size(), visit));
   if (!next) return std::nullopt;
   return next->substr(prefix.size());
 }

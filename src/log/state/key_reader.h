@@ -27,8 +27,8 @@ class KeyReader : public Transaction {
   virtual ReadAhead& base() = 0;
   // False only if there is no collection's header at all.
   virtual bool MayHaveHashes() const { return true; }
-  // Is told of each row that counts for AllowRows.
-  virtual void PassRow(size_t /*bytes*/) {}
+  // Is told of all that counts for AllowRows.
+  virtual void PassOver(uint64_t /*rows*/, size_t /*bytes*/) {}
 
   // The key's string or header, expired or not. Its type is kNone if there is no such row.
   Key StoredString(BytesView key);
@@ -46,6 +46,8 @@ class KeyReader : public Transaction {
   std::optional<WallMs> stop_after_ms_;
 
  private:
+  RowVisitor Counting(size_t prefix_bytes, const FieldVisitor& visit);
+
   // A command looks a key up, and then the change that it makes does so again.
   std::optional<Key> last_hash_;
   Bytes last_hash_key_;

@@ -90,9 +90,11 @@ class Transaction {
   // About how many keys ScanKeys would find in all. It reads none.
   virtual uint64_t EstimateKeys(Type type) = 0;
 
-  // In the log's turn, lets ScanMembers, GetMember and ChangeMembers pass over this many
-  // rows from now on. A large row counts as several, and a hash's as none.
+  // In the log's turn, lets reads and ChangeMembers pass over this many rows from now on. A large
+  // row counts as several. A string or field that is looked up by name counts only by its size.
   virtual void AllowRows(uint64_t /*rows*/) {}
+  // Runs reads that the size of an entry bounds, and that do not count for AllowRows.
+  virtual void ReadUncounted(const std::function<void()>& reads) { reads(); }
 
   // Makes reads of these keys quick, by waiting for the tables once and not for each in turn. It
   // changes no result and never throws. It replaces the last call's hints.
@@ -144,6 +146,8 @@ class Transaction {
   virtual void AbandonEntry() = 0;
   // If so, the job must start no other entry. A small command can make a large one.
   virtual bool CommitIsFull() const { return false; }
+  // If so, an entry that stores anything is refused.
+  virtual bool DisksAreFull() const { return false; }
 
   // Only in jobs given to ServedLog::Submit. A watch from another owner counts as changed.
   virtual std::shared_ptr<KeyWatch> Watch(BytesView key) = 0;

@@ -86,6 +86,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
   ComingRows* coming_rows() override { return &coming_rows_; }
   bool MayHaveHashes() const override { return may_have_hashes_; }
   BytesView effects() const override { return log_.effects(); }
+  bool DisksAreFull() const override { return disks_full_; }
   bool CommitIsFull() const override {
     return batch_bytes() >= kFullCommitBytes || batch_bytes() - log_.batch_bytes() > patch_bytes_;
   }
@@ -213,7 +214,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
   void ChangeMembers(const Effect& effect) override {
     HARBOR_CHECK(TraitsOf(effect.kind).row == RowKind::kField);
     if (disks_full_ && TraitsOf(effect.kind).Has(KindTraits::kGrows)) log_.Spoil(DisksFull());
-    if (!IsBookkeeping(effect.kind)) PassRow(0);
+    if (!IsBookkeeping(effect.kind)) PassOver(1, 0);
     Add(effect);
     CheckEntry();
   }
@@ -228,10 +229,20 @@ class LogWorkspace final : public Workspace, private KeyReader {
     rows_passed_ = 0;
   }
 
+  void ReadUncounted(const std::function<void()>& reads) override {
+    const uint64_t passed = rows_passed_;
+    const uint64_t allowed = std::exchange(rows_allowed_, UINT64_MAX);
+    reads();  // An error ends the request, and the next one has an allowance of its own.
+    rows_passed_ = passed;
+    rows_allowed_ = allowed;
+  }
+
   // A spoiled entry takes no more effects, so its members could be out of step with their header.
-  void PassRow(size_t bytes) override {
+  void PassOver(uint64_t rows, size_t bytes) override {
+    rows += bytes / kBytesPerPassedRow;
+    if (rows == 0) return;
     CheckEntry();
-    rows_passed_ += 1 + bytes / kBytesPerPassedRow;
+    rows_passed_ += rows;
     if (rows_passed_ > kMostRowsOnLoop && base().on_loop) throw NeedsThread();
     if (rows_passed_ > rows_allowed_) throw TurnTooLong(rows_allowed_);
   }

@@ -1,0 +1,13 @@
+# Strings and hashes did not count towards the limit of a log's turn
+
+**Found by** models testing commands.
+
+**Showed** A transaction of one-byte appends to a string of 15 MiB stopped its log for 128 s. `HKEYS` of 2.5 million fields, pipelined behind a write, held up other writes for a second. Yet `RENAME` of a set of 400,000 members was refused.
+
+**Cause** Only the rows of lists, sets, sorted sets and streams were counted. A rename counted each member three times.
+
+**Fix** `KeyReader` counts every scanned row in one place, and strings and fields by their size. A rename's reads do not count, because they must all fit its entry.
+
+**Test** `CollectionsTest.LongStringsAndFieldsCountTowardsTheLimitOfATransaction`, `ALongReadOfAHashLeavesTheLogsTurn` and `ASetWithinTheLimitsCanBeRenamed`.
+
+**Cost** A transaction or script that may write is now refused once it has read 512 MiB of strings, or a million fields.
