@@ -36,7 +36,10 @@ class Keeper {
   Task<> Run() {
     if (auto copy = co_await Try(ReadCopy(disk_)); copy.ok()) copy_ = std::move(*copy);
     for (Backoff backoff(kRoundInterval, kLongestRetryPause);; co_await backoff.Wait()) {
-      if (!IsKeeper() || (co_await Try(Round())).ok()) backoff.Reset();
+      while (IsKeeper() && (co_await Try(Round())).ok()) {
+        backoff.Reset();
+      }
+      if (!IsKeeper()) backoff.Reset();
     }
   }
 
@@ -50,27 +53,37 @@ class Keeper {
     return false;
   }
 
-  // Ends when there may be something to do again.
+  // Ends when there may be something to mend again. Until then it saves each event as it comes.
   Task<> Round() {
+    const Instant next_round = Now() + kRoundInterval;
     const std::string prefix(kAuditPrefix);
     const std::string lineage = LineageKey(cluster_.settings());
     if (copy_.cluster != cluster_.settings().id) copy_ = {cluster_.settings().id};
     MetaStore::Changes stored = co_await cluster_.meta().Watch(prefix, 0);
-    Absorb(TrailIn(stored));
-    // A disk that is full or failing is tried again in the next round.
-    if (!is_saved_) {
-      const Bytes record = PackVersioned(kFileVersion, copy_);
-      is_saved_ = (co_await Try(WriteCheckedFile(disk_, kFile, record))).ok();
-    }
+    co_await Save(TrailIn(stored));
     MetaStore::Transaction mending = MendingOfTrail(stored, copy_.trail);
     if (!mending.put.empty()) co_await cluster_.Commit(std::move(mending));
 
-    while (IsKeeper() && lineage == LineageKey(cluster_.settings())) {
+    bool has_changed = false;
+    while (IsKeeper() && lineage == LineageKey(cluster_.settings()) &&
+           !(has_changed && Now() >= next_round)) {
       const MetaStore::Revision since = stored.through;
       stored = co_await cluster_.meta().Watch(prefix, since);
-      if (!stored.records.empty() || stored.through < since) break;
+      // What another etcd holds is read whole, once the node knows whose it is.
+      if (stored.through < since || lineage != LineageKey(cluster_.settings())) break;
+      has_changed |= !stored.records.empty();
+      if (!stored.records.empty()) co_await Save(TrailIn(stored));
     }
     cluster_.meta().StartAfresh(prefix);
+    if (Now() < next_round) co_await Sleep(next_round - Now());
+  }
+
+  // A disk that is full or failing is tried again with the next events.
+  Task<> Save(AuditTrail found) {
+    Absorb(found);
+    if (is_saved_) co_return;
+    const Bytes record = PackVersioned(kFileVersion, copy_);
+    is_saved_ = (co_await Try(WriteCheckedFile(disk_, kFile, record))).ok();
   }
 
   void Absorb(const AuditTrail& found) {

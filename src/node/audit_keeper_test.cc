@@ -68,6 +68,29 @@ TEST_F(AuditTrailTest, CommandsThatRunAtOnceAreAllRecorded) {
   EXPECT_EQ(Trail().size(), 20);
 }
 
+TEST_F(AuditTrailTest, ALongCommandIsCutBetweenCharacters) {
+  std::string command;
+  while (command.size() <= kMostAuditCommandBytes) {
+    command += "é";
+  }
+  Append(1, 100, command);
+  EXPECT_TRUE(Trail().back().command.ends_with("é..."));
+}
+
+TEST_F(AuditTrailTest, KeepsTheLastSecondBeforeEtcdIsLost) {
+  StartKeeper();
+  world_.RunFor(5s);
+  for (uint64_t run = 1; run <= 3; ++run) {
+    Append(run, 100 * run);
+    world_.RunFor(100ms);
+  }
+  node_.LosePower();
+  world_.etcd().Wipe();
+  StartKeeper();
+  world_.RunFor(5s);
+  EXPECT_EQ(Runs(), (Ids{1, 2, 3}));
+}
+
 TEST_F(AuditTrailTest, OutlastsAnEtcdThatIsRestoredOrLost) {
   StartKeeper();
   Append(1, 100);

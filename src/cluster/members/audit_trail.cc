@@ -28,6 +28,8 @@ bool IsSound(const MetaStore::Record& record) {
   return record.check != MetaStore::Check::kFailed && !record.value.empty();
 }
 
+bool IsWithinUtf8Character(uint8_t byte) { return (byte & 0xc0) == 0x80; }
+
 }  // namespace
 
 std::string AuditJson(const AuditEvent& event) {
@@ -56,7 +58,11 @@ AuditTrail MergedTrail(AuditTrail one, const AuditTrail& other) {
 
 Task<> AppendToTrail(MetaStore& meta, AuditEvent event) {
   if (event.command.size() > kMostAuditCommandBytes) {
-    event.command.replace(kMostAuditCommandBytes - 3, std::string::npos, "...");
+    size_t end = kMostAuditCommandBytes - 3;
+    while (end > 0 && IsWithinUtf8Character(event.command[end])) {
+      --end;
+    }
+    event.command.replace(end, std::string::npos, "...");
   }
   MetaStore::Outcome outcome = co_await meta.Commit({.get = {kHeadKey}});
   do {
