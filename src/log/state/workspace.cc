@@ -239,9 +239,9 @@ class LogWorkspace final : public Workspace, private KeyReader {
 
   // A spoiled entry takes no more effects, so its members could be out of step with their header.
   void PassOver(uint64_t rows, size_t bytes) override {
+    if (rows > 0) CheckEntry();
     rows += bytes / kBytesPerPassedRow;
     if (rows == 0) return;
-    CheckEntry();
     rows_passed_ += rows;
     if (rows_passed_ > kMostRowsOnLoop && base().on_loop) throw NeedsThread();
     if (rows_passed_ > rows_allowed_) throw TurnTooLong(rows_allowed_);
