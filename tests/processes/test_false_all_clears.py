@@ -1,4 +1,4 @@
-"""`status` and `verify` say what a full etcd, a silent member or a filter takes away."""
+"""Commands say what a full etcd, a silent node or a filter takes away."""
 
 import json
 import signal
@@ -50,3 +50,19 @@ def test_a_filtered_copy_is_never_said_to_hold_everything(init_site):
     assert not east.status()["peers"]["west"]["holds_all_keys"]
     east.run("status", "--check", expect=1)
     east.run(*verify, expect=1)
+
+
+def test_accept_loss_does_not_vouch_for_a_log_that_is_not_open(init_site):
+    site = init_site("east", "--role", "primary", "--nodes", 3, "--logs", 3).start_all()
+    wait_until(lambda: "No log is waiting" in site.run("accept-loss", expect=None).stdout)
+    first, *others = site.processes("node")
+    for node in (first, *others):
+        site.kill(node["name"])
+    site.start(first)
+
+    def answer():
+        done = site.run("accept-loss", expect=None)
+        return "no node that holds a log answers" not in done.stderr and done
+
+    done = wait_until(answer, "the node to claim a log")
+    assert done.returncode == 1 and "have not said whether they lost data" in done.stderr

@@ -27,9 +27,16 @@ class AcceptLossVerb : public Verb {
     std::vector<LogStatus> logs = admin.Run(admin.site().HeldLogs());
     if (logs.empty()) Fail(Fault::kUnavailable, "no node that holds a log answers; start them");
     const std::set<LogId> waiting = request_.log ? std::set<LogId>{} : WaitingForLostStreams(logs);
+    const std::set<uint32_t> unsettled = Unsettled(logs, admin.view().settings.logs);
     std::erase_if(logs, [this](const LogStatus& log) {
       return !(log.has_lost || IsUnfilled(log)) || (request_.log && *request_.log != Raw(log.id));
     });
+    if (logs.empty() && !unsettled.empty()) {
+      Fail(Fault::kUnavailable,
+           "these logs are not open, and have not said whether they lost data: {}; see 'harbor "
+           "status'",
+           fmt::join(unsettled, ", "));
+    }
     if (logs.empty()) {
       fmt::print("No log is waiting for lost data.\n");
       return kExitSuccess;
@@ -55,6 +62,19 @@ class AcceptLossVerb : public Verb {
   }
 
  private:
+  // The logs in question that are neither open nor known to have lost data.
+  std::set<uint32_t> Unsettled(const std::vector<LogStatus>& heard, uint32_t count) const {
+    std::set<uint32_t> logs;
+    for (uint32_t log = 0; log < count; ++log) {
+      logs.insert(log);
+    }
+    if (request_.log) logs = {*request_.log};
+    for (const LogStatus& log : heard) {
+      if (log.open || log.has_lost) logs.erase(Raw(log.id));
+    }
+    return logs;
+  }
+
   void GiveUpEnough(Admin& admin, std::vector<LogStatus> logs, Outcomes& outcomes) const {
     for (; !logs.empty(); logs = NeedMore(admin, logs, outcomes)) {
       GiveUp(admin, logs, outcomes);
