@@ -4,11 +4,12 @@ import contextlib
 import http.client
 import ssl
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness import wait_until
-from harness.client import Connection
+from harness.client import Connection, ReplyError
 from harness.tellers import LIBRARIES, OPENING, Teller, await_progress, expected_keys, finish
 
 
@@ -101,3 +102,17 @@ def test_only_a_new_read_write_user_follows_by_default(init_site, tmp_path):
     site.run("user", "set", "reader", "--access", "read-write")
     users = tomllib.loads(site.config.read_text())["users"]
     assert {user["name"] for user in users if user.get("follow")} == {"app", "made"}
+
+
+def test_dbsize_never_leaves_out_a_log_that_goes_to_the_other_site(init_site, tmp_path):
+    sites = Sites(init_site, tmp_path)
+    with sites.client(sites.east) as client:
+        client.pipeline([("SET", str(key), 1) for key in range(100)])
+    owner = sites.east.status()["logs"][0]["owner"]
+    [node] = [node for node in sites.east.processes("node") if node["name"] == owner]
+    with (Connection(node["client"], tls=sites.tls, auth=("default", "secret")) as connection,
+          ThreadPoolExecutor() as pool):
+        switched = pool.submit(sites.east.run, "switchover", "--to", "dr")
+        with pytest.raises(ReplyError, match="not the primary's"):
+            wait_until(lambda: connection.call("DBSIZE") == 0, interval=0)
+        switched.result()

@@ -97,7 +97,9 @@ class NodesAdd : public Verb {
     std::vector<NodeConfig> added;
     EditConfig(path_, [&](Config config, const std::string& text) {
       const auto before = std::ssize(config.nodes);
-      placement_.AddTo(config, 1);
+      placement_.AddTo(config, 1, [&](const std::string& name) {
+        return std::filesystem::exists(MemberTlsFiles(config, name).certificate);
+      });
       placement_.ReportMachines(config);
       added.assign(config.nodes.begin() + before, config.nodes.end());
       for (const NodeConfig& node : added) {

@@ -32,10 +32,11 @@ std::vector<Machine> NodePlacement::Machines() const {
   return machines;
 }
 
-void NodePlacement::AddTo(Config& config, size_t default_count) const {
-  if (!disks_.empty()) return AddNodesOnDisks(config, Machines(), disks_, BasePortFor(config));
+void NodePlacement::AddTo(Config& config, size_t default_count, const WasUsed& was_used) const {
+  if (!disks_.empty())
+    return AddNodesOnDisks(config, Machines(), disks_, BasePortFor(config), was_used);
   const size_t count = nodes_ != 0 ? nodes_ : std::max(default_count, hosts_.size());
-  AddNodes(config, Machines(), count, BasePortFor(config));
+  AddNodes(config, Machines(), count, BasePortFor(config), was_used);
 }
 
 void NodePlacement::ReportMachines(const Config& config) const {

@@ -17,7 +17,7 @@ class NodePlacement {
   // Adds a node for each disk, if any were given.
   // Otherwise `default_count` nodes if no number was given, or one for each machine if that is
   // more.
-  void AddTo(Config& config, size_t default_count) const;
+  void AddTo(Config& config, size_t default_count, const WasUsed& was_used = NeverUsed) const;
   // Warns if the nodes that were added for disks could not be counted by machine.
   void ReportMachines(const Config& config) const;
   uint16_t BasePortFor(const Config& config) const {

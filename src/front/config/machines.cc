@@ -35,15 +35,17 @@ class FreePorts {
   std::set<Address> taken_;
 };
 
-std::string NextNodeName(const Config& config) {
+std::string NextNodeName(const Config& config, const WasUsed& was_used) {
   for (size_t number = config.nodes.size();; ++number) {
     std::string name = fmt::format("{}-{}", config.name(), number);
-    if (std::ranges::count(config.nodes, name, &NodeConfig::name) == 0) return name;
+    if (std::ranges::count(config.nodes, name, &NodeConfig::name) == 0 && !was_used(name))
+      return name;
   }
 }
 
-NodeConfig& AddNode(Config& config, const Machine& machine, FreePorts& ports, uint16_t base_port) {
-  NodeConfig node{.name = NextNodeName(config), .host = machine.host};
+NodeConfig& AddNode(Config& config, const Machine& machine, FreePorts& ports, uint16_t base_port,
+                    const WasUsed& was_used) {
+  NodeConfig node{.name = NextNodeName(config, was_used), .host = machine.host};
   node.domain = machine.domain.empty() ? node.name : machine.domain;
   const auto named_there = [&](const NodeConfig& other) {
     return other.host == node.host && !other.machine.empty();
@@ -100,15 +102,17 @@ uint16_t BasePortOf(const Config& config) {
   return std::max(lowest, kNodePortOffset) - kNodePortOffset;
 }
 
-void AddNodes(Config& config, std::span<const Machine> machines, size_t count, uint16_t base_port) {
+void AddNodes(Config& config, std::span<const Machine> machines, size_t count, uint16_t base_port,
+              const WasUsed& was_used) {
   FreePorts ports(config);
   for (size_t i = 0; i < count; ++i) {
-    AddNode(config, machines[i % machines.size()], ports, base_port);
+    AddNode(config, machines[i % machines.size()], ports, base_port, was_used);
   }
 }
 
 void AddNodesOnDisks(Config& config, std::span<const Machine> machines,
-                     std::span<const std::filesystem::path> disks, uint16_t base_port) {
+                     std::span<const std::filesystem::path> disks, uint16_t base_port,
+                     const WasUsed& was_used) {
   FreePorts ports(config);
   const size_t before = config.nodes.size();
   std::map<std::pair<std::string, std::filesystem::path>, std::string> users;
@@ -120,7 +124,7 @@ void AddNodesOnDisks(Config& config, std::span<const Machine> machines,
       Fail(Fault::kInvalid, "the disk '{}' is not an absolute path", disk.string());
     }
     for (const Machine& machine : machines) {
-      NodeConfig& node = AddNode(config, machine, ports, base_port);
+      NodeConfig& node = AddNode(config, machine, ports, base_port, was_used);
       node.data_dir = (disk / node.name).lexically_normal();
       const auto [user, is_free] =
           users.emplace(std::pair(node.host, node.data_dir.parent_path()), node.name);
