@@ -35,6 +35,14 @@ TEST_F(AbortedMultiTest, NothingBehindAWatchGetsAnErrorOnWhichLibrariesReconnect
   EXPECT_EQ(caller.Ask("UNWATCH;GET b"), "+OK -CLUSTERDOWN five blocks are lost");
 }
 
+TEST_F(AbortedMultiTest, AWatchedOneGetsNoReadOnly) {
+  caller.Ask("WATCH b");
+  router.settings().role = Role::kStandby;
+  router.log(0).refusal = Fault::kReadOnly;
+  EXPECT_THAT(caller.Ask("SET b 1;MULTI;SET b 1;EXEC"),
+              testing::MatchesRegex(R"(-ERR the watched .* \+OK \+QUEUED -EXECABORT .*)"));
+}
+
 TEST_F(AbortedMultiTest, OneThatRunsKeepsItsOrder) {
   EXPECT_THAT(caller.Ask("MULTI;CLIENT GETNAME;CLIENT SETNAME x;CLIENT GETNAME;EXEC"),
               EndsWith("*3 $-1 +OK $1 x"));

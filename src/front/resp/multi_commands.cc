@@ -176,10 +176,11 @@ void QueueOnKeys(Client& client, const Command& command, Args args) {
   const uint16_t slot = client.SlotFor(command, args);
   const LogId log = client.node.LogOf(slot);
   const Route route = client.RouteOf(log);
-  // On MOVED a library sends the transaction again without its WATCH. So EXEC answers nil instead.
+  // On these errors a library sends the transaction again without its WATCH. So EXEC answers
+  // instead.
   const bool guarded = client.watching.failed || client.Watches(log);
   if (route.elsewhere && !guarded) throw Rejection(client.node.Moved(slot, *route.elsewhere));
-  if (command.writes() && route.here && !route.here->settings().TakesWrites()) {
+  if (!guarded && command.writes() && route.here && !route.here->settings().TakesWrites()) {
     throw Rejection(ErrorText(Error(Fault::kReadOnly, "")));
   }
   OpenMulti& multi = *client.multi;

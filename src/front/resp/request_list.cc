@@ -1,6 +1,13 @@
 #include "front/resp/request_list.h"
 
 namespace harbor::resp {
+namespace {
+
+bool IsRetriedUnseen(std::string_view error) {
+  return error.starts_with("CLUSTERDOWN ") || error.starts_with("READONLY ");
+}
+
+}  // namespace
 
 bool RequestList::Request::writes() const {
   // Watches can be checked only in line with writes.
@@ -9,11 +16,11 @@ bool RequestList::Request::writes() const {
 }
 
 void RequestList::Request::Refuse(std::string_view error, Reply& reply) const {
-  // On these two errors a library sends a transaction again, but not the WATCH that guarded it.
+  // On these errors a library sends a transaction again, but not the WATCH that guarded it.
   const bool watched = multi && !multi->watches.empty();
   if (watched && error.starts_with("MOVED ")) {
     reply.NilArray();
-  } else if (watched && error.starts_with("CLUSTERDOWN ")) {
+  } else if (watched && IsRetriedUnseen(error)) {
     reply.Error(fmt::format("EXECABORT Transaction discarded because of: {}", error));
   } else {
     reply.Error(behind_watch ? ErrorBehindWatch(error) : error);
@@ -21,10 +28,9 @@ void RequestList::Request::Refuse(std::string_view error, Reply& reply) const {
 }
 
 std::string ErrorBehindWatch(std::string_view error) {
-  constexpr std::string_view kRetried = "CLUSTERDOWN ";
-  if (!error.starts_with(kRetried)) return std::string(error);
+  if (!IsRetriedUnseen(error)) return std::string(error);
   return fmt::format("ERR the watched transaction cannot go on now: {}",
-                     error.substr(kRetried.size()));
+                     error.substr(error.find(' ') + 1));
 }
 
 void RequestList::Add(const Command* command, Args args, uint16_t slot, Protocol protocol,

@@ -52,7 +52,7 @@ class RequestList {
   bool has_script_ = false;
 };
 
-// An error as a connection that watches keys must get it. On CLUSTERDOWN a library would go on with
+// An error as a connection that watches keys must get it. On some, a library would go on with
 // a new connection, where nothing is watched.
 std::string ErrorBehindWatch(std::string_view error);
 
