@@ -22,7 +22,8 @@ void BlockedRequest::Sleep(BlockingState tried, std::shared_ptr<ServedLog> serve
   const bool first = served_ == nullptr;
   if (served != served_) {
     served_ = std::move(served);
-    waiter_.emplace(served_->waiters(), wish.type, wish.keys, [this] { Wake(); });
+    waiter_.emplace(served_->waiters(), wish.type, wish.keys, wish.group,
+                    [this] { return Wake(); });
     // Nobody was in line for the entries since the try.
     woken_ |= served_->committed() != position;
   }
@@ -55,9 +56,11 @@ Task<> BlockedRequest::WatchLogAndTime() {
   Wake();
 }
 
-void BlockedRequest::Wake() {
+bool BlockedRequest::Wake() {
   woken_ = true;
-  if (std::exchange(asleep_, false)) wake_();
+  const bool was_asleep = std::exchange(asleep_, false);
+  if (was_asleep) wake_();
+  return was_asleep;
 }
 
 }  // namespace harbor::resp

@@ -22,7 +22,7 @@ class BlockedRequest {
  private:
   std::pair<uint64_t, uint64_t> SettingsVersions() const;
   Task<> WatchLogAndTime();
-  void Wake();
+  bool Wake();
 
   Node& node_;
   const LogId log_;

@@ -12,7 +12,8 @@ struct BlockingState {
   struct Wish {
     KeyType type{};
     std::vector<Bytes> keys;
-    Duration timeout{};  // Zero is for ever.
+    Duration timeout{};          // Zero is for ever.
+    std::optional<Bytes> group;  // The consumer group as which it reads.
   };
 
   // It has waited, so a key of another type is one that is not ready yet.

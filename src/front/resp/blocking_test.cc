@@ -209,6 +209,24 @@ TEST_F(BlockingTest, AGroupGivesAMessageToOneWaiterAndTellsTheOthersWhenItIsGone
   EXPECT_THAT(second.Replies(), StartsWith("-NOGROUP"));
 }
 
+TEST_F(BlockingTest, AMessageWakesFewOfEachGroupAndNoneIsLeftUnread) {
+  caller.Ask("XGROUP CREATE b g $ MKSTREAM;XGROUP CREATE b other $");
+  for (int i = 0; i < 100; ++i) {
+    Blocked("XREADGROUP GROUP g ann COUNT 1 BLOCK 0 STREAMS b >");
+  }
+  Caller& of_other = Blocked("XREADGROUP GROUP other bob BLOCK 0 STREAMS b >");
+  const size_t jobs = router.log(0).jobs;
+  caller.Ask("XADD b 1 f v");
+  EXPECT_THAT(of_other.Replies(), HasSubstr("1-0"));
+  EXPECT_EQ(node().counters.blocked, 99);
+  EXPECT_LE(router.log(0).jobs, jobs + 5);
+
+  caller.Ask("MULTI;XADD b 2 f v;XADD b 3 f v;XADD b 4 f v;EXEC");
+  EXPECT_EQ(node().counters.blocked, 96);
+  caller.Ask("XGROUP DESTROY b g");
+  EXPECT_EQ(node().counters.blocked, 0);
+}
+
 TEST_F(BlockingTest, NothingBlocksInATransactionOrAScript) {
   EXPECT_EQ(caller.Ask("MULTI;BLPOP b 0;EXEC"), "+OK +QUEUED *1 *-1");
   EXPECT_EQ(caller.Ask("EVAL \"return redis.call('BZPOPMIN',KEYS[1],0)\" 1 b"), "$-1");

@@ -26,9 +26,10 @@ bool HasTurnedAway(const Call& call, BytesView key, KeyType type) {
   return call.blocking != nullptr && call.blocking->again && call.data.Get(key).type != type;
 }
 
-void WaitOrReplyNil(const Call& call, Args keys, KeyType type, Duration timeout) {
+void WaitOrReplyNil(const Call& call, Args keys, KeyType type, Duration timeout,
+                    std::optional<BytesView> group) {
   if (call.blocking == nullptr || call.blocking->timed_out) return call.reply.NilArray();
-  call.blocking->wish = {type, {keys.begin(), keys.end()}, timeout};
+  call.blocking->wish = {type, {keys.begin(), keys.end()}, timeout, std::optional<Bytes>(group)};
 }
 
 Duration SecondsToWait(BytesView text) {

@@ -33,7 +33,8 @@ std::optional<Kind> OpenFirst(const Call& call, Args keys) {
 
 // For a blocking command that has found nothing: has it tried again when one of the keys changes,
 // or else answers nil. In a transaction or a script it never waits.
-void WaitOrReplyNil(const Call& call, Args keys, KeyType type, Duration timeout);
+void WaitOrReplyNil(const Call& call, Args keys, KeyType type, Duration timeout,
+                    std::optional<BytesView> group = {});
 Duration SecondsToWait(BytesView text);
 Duration MillisecondsToWait(BytesView text);
 

@@ -77,7 +77,7 @@ void ReplyStreams(const Call& call, const ReadOptions& options,
   }
   if (served > 0) return reply.Enclose(start, as_map ? &Reply::Map : &Reply::Array, served);
   if (!options.timeout) return reply.NilArray();
-  WaitOrReplyNil(call, options.keys, MessageStream::kType, *options.timeout);
+  WaitOrReplyNil(call, options.keys, MessageStream::kType, *options.timeout, options.group);
 }
 
 // Yields their ids.

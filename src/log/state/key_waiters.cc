@@ -3,8 +3,9 @@
 namespace harbor {
 
 KeyWaiters::Waiter::Waiter(std::shared_ptr<KeyWaiters> table, KeyType type,
-                           std::span<const Bytes> keys, std::function<void()> wake)
-    : table_(std::move(table)), type_(type), wake_(std::move(wake)) {
+                           std::span<const Bytes> keys, std::optional<Bytes> group,
+                           std::function<bool()> wake)
+    : table_(std::move(table)), type_(type), group_(std::move(group)), wake_(std::move(wake)) {
   for (const Bytes& key : keys) {
     auto& line = *table_->lines_.try_emplace(key).first;
     std::list<Waiter*>& waiters = line.second.waiters;
@@ -20,6 +21,7 @@ KeyWaiters::Waiter::~Waiter() {
     auto& [key, line] = *entry;
     line.waiters.erase(own);
     line.stream_waiters -= type_ == KeyType::kStream;
+    if (group_) line.WakeOneOf(*group_);
     line.waiters.empty() ? void(table_->lines_.erase(table_->lines_.find(key))) : line.WakeFirst();
   }
 }
@@ -33,26 +35,46 @@ void KeyWaiters::Line::WakeFirst() const {
   }
 }
 
+void KeyWaiters::Line::WakeOneOf(const Bytes& group) const {
+  for (const Waiter* waiter : waiters) {
+    if (waiter->group_ == group && waiter->wake_()) return;
+  }
+}
+
+void KeyWaiters::Line::WakeReaders() const {
+  std::unordered_map<BytesView, uint64_t> woken_of;
+  for (const Waiter* waiter : waiters) {
+    if (waiter->type_ != KeyType::kStream) continue;
+    if (!waiter->group_) {
+      waiter->wake_();
+    } else if (uint64_t& woken = woken_of[*waiter->group_]; woken == 0 || woken < new_messages) {
+      woken += waiter->wake_();
+    }
+  }
+}
+
 void KeyWaiters::Note(const Run& run) {
   if (lines_.empty()) return;
   std::vector<Line*> changed;
   ForEachEffect(run.entries, [&](const Effect& effect) {
     const KindTraits& traits = TraitsOf(effect.kind);
-    if (traits.row != RowKind::kHash && effect.kind != EffectKind::kDeleteGroup) return;
+    const bool is_message = effect.kind == KindThatPuts(MemberKind::kMessage);
+    if (traits.row != RowKind::kHash && effect.kind != EffectKind::kDeleteGroup && !is_message)
+      return;
     const auto found = lines_.find(effect.key);
     if (found == lines_.end()) return;
     Line& line = found->second;
+    if (!std::exchange(line.changed, true)) changed.push_back(&line);
+    line.new_messages += is_message;
+    if (is_message) return;
     line.type = traits.type;
     line.size = effect.field_count;
-    if (!std::exchange(line.changed, true)) changed.push_back(&line);
   });
   for (Line* line : changed) {
     line->changed = false;
     line->WakeFirst();
-    if (line->stream_waiters == 0) continue;
-    for (const Waiter* waiter : line->waiters) {
-      if (waiter->type_ == KeyType::kStream) waiter->wake_();
-    }
+    if (line->stream_waiters > 0) line->WakeReaders();
+    line->new_messages = 0;
   }
 }
 

@@ -11,7 +11,8 @@ namespace harbor {
 //
 // Invariant: while a list or sorted set has n elements by the last run that was noted, the first n
 // who wait for such a key have been woken since that run, or since they came to be among those n.
-// All who wait for a stream are woken by each change of it. Waking is only a hint to try again.
+// A change of a stream wakes all who read it alone. Of each group it wakes one for each new
+// message, or just one, and each that leaves wakes another. Waking is only a hint to try again.
 class KeyWaiters {
   struct Line;
   using Lines = std::unordered_map<Bytes, Line, BytesHash, std::equal_to<>>;
@@ -20,9 +21,9 @@ class KeyWaiters {
   // A place in the line of each key, which is kept until this is destroyed.
   class Waiter {
    public:
-    // `wake` must only schedule work.
+    // `wake` must only schedule work. It yields false if the waiter was awake already.
     Waiter(std::shared_ptr<KeyWaiters> table, KeyType type, std::span<const Bytes> keys,
-           std::function<void()> wake);
+           std::optional<Bytes> group, std::function<bool()> wake);
     ~Waiter();
     Waiter(const Waiter&) = delete;
     Waiter& operator=(const Waiter&) = delete;
@@ -37,7 +38,8 @@ class KeyWaiters {
 
     const std::shared_ptr<KeyWaiters> table_;
     const KeyType type_;
-    const std::function<void()> wake_;
+    const std::optional<Bytes> group_;
+    const std::function<bool()> wake_;
     std::vector<Place> places_;
   };
 
@@ -52,9 +54,12 @@ class KeyWaiters {
     // By the key's last header, if one has been noted since the line began.
     KeyType type = KeyType::kNone;
     uint64_t size = 0;
-    bool changed = false;  // By the run that is being noted.
+    bool changed = false;       // By the run that is being noted.
+    uint64_t new_messages = 0;  // Likewise.
 
     void WakeFirst() const;
+    void WakeReaders() const;
+    void WakeOneOf(const Bytes& group) const;
   };
 
   Lines lines_;
