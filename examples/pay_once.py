@@ -40,9 +40,15 @@ def try_to_pay(server: str, login: dict[str, Any], account: str, key: str, cents
     host, port = server.rsplit(":", 1)
     with RedisCluster(host=host, port=int(port), decode_responses=True, **login) as cluster:
         owner = cluster.get_node_from_key(receipt_key)
-        confirms = cluster.info("harbor", target_nodes=owner)["harbor_user_confirms"]
+
+        def user_confirms() -> bool:
+            return bool(cluster.info("harbor", target_nodes=owner)["harbor_user_confirms"])
+
+        confirms = user_confirms()
         # The reply is the confirmation, also of a receipt that an earlier try left behind.
         receipt = cluster.eval(PAY, 2, receipt_key, balance_key, cents)
+        # If the user was changed meanwhile, the library logged in again and repeated the script.
+        confirms &= user_confirms()
     if not confirms:
         print("This user does not confirm, so a disaster may lose the payment.", file=sys.stderr)
     return str(receipt)

@@ -84,3 +84,17 @@ def test_the_example_runs_unchanged_through_a_disaster(init_site, tmp_path):
     assert balance_after(pay("refused", timeout=1)) is None
     dr.run("user", "set", "pay", "--no-confirm")
     assert balance_after(pay("one site")) == -500
+
+
+def test_a_payment_that_is_waiting_when_confirming_ends_gets_the_warning(start_pair):
+    pair = start_pair(dr=14, logs=1, settings={"clients.confirm_timeout": "60s"})
+    password = pair.add_confirming_user()
+    pair.link("--cut")
+    with subprocess.Popen(
+            [sys.executable, ROOT / "examples/pay_once.py", pair.process("primary-0")["client"],
+             "alice", "late", "100", "--user", "default", "--password-file", password],
+            stderr=subprocess.PIPE, text=True) as payment:
+        client = pair.client("primary")
+        wait_until(lambda: client.call("EXISTS", "{alice}:receipt:late"), "the payment")
+        pair.run("primary", "user", "set", "default", "--no-confirm")
+        assert "does not confirm" in payment.communicate()[1]
