@@ -56,6 +56,9 @@ class Fabric {
   // Sees each message as it is sent. It must not stop a machine there and then: use World::After.
   std::function<Fate(const Message&)> intercept;
 
+  // Pairs of sites, of which the first trusts the second only to receive.
+  std::set<std::pair<std::string, std::string>> receivers;
+
   // Each side is the name of a machine or of a site. Some messages caught by a cut are lost, and
   // others arrive after it heals, as TCP would have it.
   void CutOneWay(const std::string& from, const std::string& to) { cuts_.emplace(from, to); }

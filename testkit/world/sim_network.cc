@@ -46,6 +46,10 @@ void SimNetwork::Serve(RpcServer* server) {
   }
 }
 
+bool SimNetwork::IsReceiver(std::string_view cluster) const {
+  return fabric_.receivers.contains({host_.site, std::string(cluster)});
+}
+
 void SimNetwork::Arrive(const std::shared_ptr<Exchange>& call) {
   SimNetwork* network = call->to.network;
   if (network == nullptr || network->server_ == nullptr) return Reset(call);
@@ -62,9 +66,9 @@ void SimNetwork::Accept(const std::shared_ptr<Exchange>& call) {
 
 Task<> SimNetwork::Handle(uint64_t number) {
   const std::shared_ptr<Exchange> call = unanswered_.at(number);
-  const bool from_own_cluster = call->from.site == host_.site;
-  auto reply =
-      co_await Try(server_->Dispatch(call->envelope, call->method, call->body, from_own_cluster));
+  Trust caller = IsReceiver(call->from.site) ? Trust::kReceiver : Trust::kPeerCluster;
+  if (call->from.site == host_.site) caller = Trust::kOwnCluster;
+  auto reply = co_await Try(server_->Dispatch(call->envelope, call->method, call->body, caller));
   if (loop_.stopped()) co_return;
   unanswered_.erase(number);
   Reply(call, std::move(reply));

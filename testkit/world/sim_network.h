@@ -13,6 +13,7 @@ class SimNetwork final : public Network {
   Future<Bytes> Send(const Callee& to, std::string_view method, Bytes body,
                      CallOptions options) override;
   void Serve(RpcServer* server) override;
+  bool IsReceiver(std::string_view cluster) const override;
 
  private:
   struct Exchange;

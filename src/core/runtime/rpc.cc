@@ -1,9 +1,16 @@
 #include "core/runtime/rpc.h"
 
+#include <algorithm>
+#include <array>
+
 #include "core/runtime/other_disk.h"
 
 namespace harbor {
 namespace {
+
+// These only ask. Any other could fill a log, or change a role or where entries are sent.
+constexpr auto kForReceivers = std::to_array<std::string_view>(
+    {"mirror.locate", "mirror.levels", "mirror.recall", "mirror.primary", "mirror.is_leading"});
 
 template <class Id>
 bool Mismatch(Id named, Id actual) {
@@ -30,10 +37,12 @@ void RpcServer::CheckEnvelope(const Envelope& envelope, std::string_view method)
   }
 }
 
-Task<Bytes> RpcServer::Dispatch(Envelope envelope, std::string method, Bytes body,
-                                bool from_own_cluster) {
-  if (!from_own_cluster && !CrossesClusters(method)) {
+Task<Bytes> RpcServer::Dispatch(Envelope envelope, std::string method, Bytes body, Trust caller) {
+  if (caller != Trust::kOwnCluster && !CrossesClusters(method)) {
     Fail(Fault::kRefused, "a peer cluster's certificate may not call {}", method);
+  }
+  if (caller == Trust::kReceiver && std::ranges::count(kForReceivers, method) == 0) {
+    Fail(Fault::kRefused, "the peer trusts this cluster only to receive data");
   }
   CheckEnvelope(envelope, method);
   const auto found = methods_.find(method);

@@ -10,6 +10,7 @@
 #include "core/base/pack.h"
 #include "core/runtime/future.h"
 #include "core/runtime/party.h"
+#include "core/runtime/trust.h"
 
 namespace harbor {
 
@@ -35,7 +36,7 @@ class RpcServer {
   }
 
   // A request that is meant for another party fails with kUnreachable, as if nobody were here.
-  Task<Bytes> Dispatch(Envelope envelope, std::string method, Bytes body, bool from_own_cluster);
+  Task<Bytes> Dispatch(Envelope envelope, std::string method, Bytes body, Trust caller);
 
  private:
   void CheckEnvelope(const Envelope& envelope, std::string_view method) const;
@@ -71,6 +72,9 @@ class Network {
 
   // Starts serving `server`; null stops, and cancels the handlers that are running.
   virtual void Serve(RpcServer* server) = 0;
+
+  // Whether that cluster has Trust::kReceiver, so that its word on who leads counts for nothing.
+  virtual bool IsReceiver(std::string_view /*cluster*/) const { return false; }
 
   // Sends at once, even if the result is never awaited.
   template <class Request>

@@ -42,7 +42,8 @@ class RpcCaller::Connection final : public RpcConnection {
 
   void Start(WireMessage request, Duration timeout, Future<Bytes> reply, CallCount& count) {
     const bool for_peers_too = CrossesClusters(request.method);
-    if (trust_ == Trust::kPeerCluster && !for_peers_too) return reply.Set(ForeignServerError());
+    const bool is_foreign = trust_ != Trust::kNone && trust_ != Trust::kOwnCluster;
+    if (is_foreign && !for_peers_too) return reply.Set(ForeignServerError());
     if (!HasRoomFor(request.body.size())) {
       return reply.Set(Describe(Fault::kUnavailable, "too many bytes are waiting to be sent"));
     }

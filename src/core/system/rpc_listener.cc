@@ -48,7 +48,7 @@ class RpcListener::Connection final : public RpcConnection {
                     priority = request.priority](Result<Bytes> result) {
       if (const auto self = weak.lock()) self->Reply(call, priority, std::move(result));
     };
-    listener_.handlers_.Start(std::move(request), trust_ == Trust::kOwnCluster, std::move(respond));
+    listener_.handlers_.Start(std::move(request), trust_, std::move(respond));
   }
 
   void Reply(uint64_t call, Priority priority, Result<Bytes> result) {

@@ -9,6 +9,8 @@
 #include "core/base/error.h"
 #include "core/system/file_stamp.h"
 #include "core/system/openssl.h"
+#include "core/system/peer_right.h"
+#include "core/system/posix_disk.h"
 
 namespace harbor {
 namespace {
@@ -78,6 +80,8 @@ struct TlsCredentials::Loaded {
     const std::vector<fs::path> paths = PeerFiles(files.peers_folder);
     peers_stamp = StampOf(paths);
     peer_roots.clear();
+    receiver_roots.clear();
+    receivers.clear();
     for (const fs::path& path : paths) {
       AddPeer(path);
     }
@@ -87,7 +91,10 @@ struct TlsCredentials::Loaded {
   // One bad file must not cut off the other peers.
   void AddPeer(const fs::path& path) {
     try {
-      std::ranges::move(ReadCertificates(path), std::back_inserter(peer_roots));
+      const bool only_receives = OnlyReceives(RightIn(ReadWholeFile(path)));
+      if (only_receives) receivers.push_back(path.stem());
+      std::ranges::move(ReadCertificates(path),
+                        std::back_inserter(only_receives ? receiver_roots : peer_roots));
     } catch (const Error& error) {
       spdlog::warn("ignoring a peer's authority: {}", error.what());
     }
@@ -142,7 +149,7 @@ struct TlsCredentials::Loaded {
     SSL_CTX* context = made->native_handle();
     SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
     SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
-    for (const auto* roots : {&own_roots, &peer_roots}) {
+    for (const auto* roots : {&own_roots, &peer_roots, &receiver_roots}) {
       for (const CertificatePtr& root : *roots) {
         RequireOpenSsl(X509_STORE_add_cert(SSL_CTX_get_cert_store(context), root.get()),
                        "trust an authority");
@@ -161,6 +168,8 @@ struct TlsCredentials::Loaded {
   KeyPtr key;
   std::vector<CertificatePtr> own_roots;
   std::vector<CertificatePtr> peer_roots;
+  std::vector<CertificatePtr> receiver_roots;
+  std::vector<std::string> receivers;
   std::string peers_stamp;
   WallMs expiry_ms = 0;
   Context mutual;
@@ -211,7 +220,12 @@ TlsCredentials::Context TlsCredentials::MutualContext() {
 
 TlsCredentials::Trust TlsCredentials::TrustIn(const X509* root) const {
   if (Contains(loaded_->own_roots, root)) return Trust::kOwnCluster;
-  return Contains(loaded_->peer_roots, root) ? Trust::kPeerCluster : Trust::kNone;
+  if (Contains(loaded_->peer_roots, root)) return Trust::kPeerCluster;
+  return Contains(loaded_->receiver_roots, root) ? Trust::kReceiver : Trust::kNone;
+}
+
+bool TlsCredentials::IsReceiver(std::string_view cluster) const {
+  return std::ranges::count(loaded_->receivers, cluster) > 0;
 }
 
 WallMs TlsCredentials::Expiry() const { return loaded_->expiry_ms; }

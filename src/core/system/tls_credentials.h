@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/base/types.h"
+#include "core/runtime/trust.h"
 
 struct x509_st;
 namespace boost::asio::ssl {
@@ -26,7 +27,7 @@ struct TlsFiles {
 // new ones are unusable, it logs why and keeps the old. Belongs to one loop.
 class TlsCredentials {
  public:
-  enum class Trust { kNone, kPeerCluster, kOwnCluster };
+  using Trust = harbor::Trust;
   using Context = std::shared_ptr<boost::asio::ssl::context>;
 
   // Throws kInvalid or kNotFound, naming the file.
@@ -41,6 +42,8 @@ class TlsCredentials {
 
   // What a chain that was verified up to `root` is trusted for now.
   Trust TrustIn(const x509_st* root) const;
+  // Whether the peer's file of that name says that it only receives. See peer_right.h.
+  bool IsReceiver(std::string_view cluster) const;
   // When this process's certificate expires, or one that it rests on.
   WallMs Expiry() const;
   // Reads the files again if they have changed. Returns a number that grows when they have.

@@ -32,6 +32,9 @@ class TlsNetwork final : public Network {
   Future<Bytes> Send(const Callee& to, std::string_view method, Bytes body,
                      CallOptions options) override;
   void Serve(RpcServer* server) override;
+  bool IsReceiver(std::string_view cluster) const override {
+    return credentials_.IsReceiver(cluster);
+  }
 
   // Open connections, in both directions.
   size_t connections() const;

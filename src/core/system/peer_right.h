@@ -1,0 +1,25 @@
+#pragma once
+
+// What a peer may do is a line in the file of its authority. Readers of PEM pass over that line.
+
+#include "core/base/types.h"
+
+namespace harbor {
+
+enum class PeerRight : uint8_t {
+  kByDefault,  // It may lead, since it was added as a whole copy or as a source.
+  kFiltered,   // It only receives, since it was added with a filter.
+  // An operator chose these, so no change of a filter alters them.
+  kLead,
+  kReceive,
+};
+
+constexpr bool OnlyReceives(PeerRight right) {
+  return right == PeerRight::kFiltered || right == PeerRight::kReceive;
+}
+
+PeerRight RightIn(BytesView pem);
+// The same certificates, with this right in the place of any other.
+Bytes WithRight(BytesView pem, PeerRight right);
+
+}  // namespace harbor
