@@ -51,6 +51,7 @@ Task<> YieldIfOutranked(OpenLog& open_log, ReignNews news) {
 }
 
 Task<> YieldIfOutranked(OpenLog& open_log, std::string peer, SinkState sink) {
+  if (open_log.context.cluster.network().IsReceiver(peer)) co_return;
   const Settings& bound = open_log.state().settings;
   if (const Predecessor earlier = PredecessorAt(peer, sink, bound); Replaces(bound, earlier)) {
     open_log.executor.Depose();

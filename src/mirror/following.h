@@ -17,6 +17,7 @@ Task<> JoinReign(OpenLog& open_log, Reign source, ReignNews news);
 // deposed, and this log stops at once.
 Task<> YieldIfOutranked(OpenLog& open_log, ReignNews news);
 // The same for what a sink knows. It may also hold the history of a cluster that this one replaced.
+// A peer that only receives is not heeded.
 Task<> YieldIfOutranked(OpenLog& open_log, std::string peer, SinkState sink);
 
 // If the log came from a cluster of that name, tells the peer so: one that was set up again on

@@ -5,6 +5,7 @@
 #include "core/runtime/credit.h"
 #include "core/runtime/pace.h"
 #include "core/runtime/promise.h"
+#include "mirror/abandoned_pause.h"
 #include "mirror/bundler.h"
 #include "mirror/first_contacts.h"
 #include "mirror/peer_addresses.h"
@@ -138,6 +139,7 @@ class PeerLinks {
   explicit PeerLinks(Cluster& cluster) : cluster_(cluster) {
     scope_.Spawn(KeepPeerAddresses(cluster));
     scope_.Spawn(KeepSwappingNews(cluster));
+    scope_.Spawn(KeepEndingAbandonedPauses(cluster));
     scope_.Spawn(KeepDoors());
   }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/runtime/poll.h"
 #include "log/format/step_back.h"
 #include "log/takeover/takeover.h"
 #include "log/takeover/witnesses.h"
@@ -13,24 +14,33 @@ namespace {
 
 // Enough for two new connections across the link. A peer that is down must not hold up the log.
 constexpr Duration kPatience = 1s;
+// For one that is only slow.
+constexpr Duration kLongestPatience = 8s;
 constexpr Duration kRetryAfterFailure = 100ms;
 constexpr Duration kLookInterval = 500ms;
 constexpr Duration kAskAgainInterval = 5s;
 
-using Answers = std::map<std::string, Recalled>;
+using Answers = Poll<std::string, Recalled>;
 
-Task<Recalled> Ask(Cluster& cluster, PeerLink& link, Peer peer, Recall request) {
+// How far the question to one peer has come.
+enum class Contact : uint8_t { kNone, kOwnerAsked, kOwnerReplied };
+
+Task<Recalled> Ask(Cluster& cluster, PeerLink& link, Peer peer, Recall request, Contact& contact) {
   const Location found = co_await link.AskAtAnyAddress(std::move(peer), request.route.log);
   if (found.owner.empty()) Fail(Fault::kUnavailable, "the log has no owner at the peer");
   request.route.to = found.id;
-  co_return co_await cluster.network().Call(found.owner, request);
+  contact = std::max(contact, Contact::kOwnerAsked);
+  Result<Recalled> reply = co_await Try(cluster.network().Call(found.owner, request));
+  contact = Contact::kOwnerReplied;
+  co_return std::move(*reply);
 }
 
 // The peer's log may be between owners, and a dead owner may be silent. The caller sets the limit.
-Task<Recalled> KeepAsking(Cluster& cluster, PeerLink& link, Peer peer, Recall request) {
+Task<Recalled> KeepAsking(Cluster& cluster, PeerLink& link, Peer peer, Recall request,
+                          Contact& contact) {
   Gather<Recalled> tries;
   while (true) {
-    tries.Add(0, Ask(cluster, link, peer, request));
+    tries.Add(0, Ask(cluster, link, peer, request, contact));
     const Instant asked_at = Now();
     while (auto answer = co_await tries.Next(asked_at + kSinkIsLate)) {
       Result<Recalled>& result = answer->result;
@@ -41,22 +51,24 @@ Task<Recalled> KeepAsking(Cluster& cluster, PeerLink& link, Peer peer, Recall re
 }
 
 // Every idle log of a standby asks, for as long as its source is gone. So these go by the link.
-Task<Recalled> AskUnlessSilent(Cluster& cluster, PeerLink& link, Peer peer, Recall request) {
+Task<Recalled> AskUnlessSilent(Cluster& cluster, PeerLink& link, Peer peer, Recall request,
+                               Contact& contact) {
   while (true) {
     const auto found = co_await Try(link.Find(peer, {}));
     if (found.ok() || found.Is(Fault::kRefused)) break;
     co_await Sleep(kRetryAfterFailure);
   }
-  co_return co_await KeepAsking(cluster, link, std::move(peer), std::move(request));
+  co_return co_await KeepAsking(cluster, link, std::move(peer), std::move(request), contact);
 }
 
 bool IsSource(const DirectoryState& state, const std::string& name) {
   return state.settings.TakesEntries() && name == state.origin.name;
 }
 
-using Asker = std::function<Task<Recalled>(Peer, Recall)>;
+using Asker = std::function<Task<Recalled>(Peer, Recall, Contact&)>;
 
-Task<Answers> AskAll(Asker ask, LogId log, const DirectoryState& state, Position last) {
+Task<Answers> AskAll(Asker ask, LogId log, const DirectoryState& state, Position last,
+                     Duration patience) {
   const Recall request{
       {log, state.settings.id}, state.settings.name, last, state.history.IdAt(last)};
   std::vector<Peer> peers = state.settings.peers;
@@ -64,14 +76,20 @@ Task<Answers> AskAll(Asker ask, LogId log, const DirectoryState& state, Position
   if (state.settings.TakesEntries() && !state.origin.name.empty()) {
     peers.push_back({state.origin.name, state.origin.addresses});
   }
+  Answers answers;
+  std::vector<Contact> contacts(peers.size());
   Gather<Recalled> calls;
   for (size_t i = 0; i < peers.size(); ++i) {
-    calls.Add(i, ask(peers[i], request));
+    answers.NoteAsked(peers[i].name);
+    calls.Add(i, ask(peers[i], request, contacts[i]));
   }
-  Answers answers;
-  const Instant give_up = Now() + kPatience;
-  while (auto call = co_await calls.Next(give_up)) {
-    if (call->result.ok()) answers[peers[call->tag].name] = std::move(*call->result);
+  const Instant began = Now();
+  for (Instant give_up = began + patience; give_up <= began + kLongestPatience;
+       give_up += kRetryAfterFailure) {
+    while (auto call = co_await calls.Next(give_up)) {
+      answers.Note(peers[call->tag].name, std::move(call->result));
+    }
+    if (std::ranges::count(contacts, Contact::kOwnerAsked) == 0) break;
   }
   co_return answers;
 }
@@ -135,15 +153,19 @@ void KeepFurthest(Recollection& best, const std::string& name, Position known) {
   if (known > best.committed) best = {"cluster " + name, known};
 }
 
-Task<> AskAgain(OpenLog& open_log, PeerLinks& links) {
+// Doubles `patience` while any is silent, so that no link is too slow for a witness.
+Task<> AskAgain(OpenLog& open_log, PeerLinks& links, Duration& patience) {
   LogContext& context = open_log.context;
   const DirectoryState& state = open_log.state();
   const Role role = state.settings.role.shown();
   if (!CanBeWeighed(state, open_log.entries.last())) co_return;
-  const auto ask = [&](const Peer& peer, const Recall& request) {
-    return AskUnlessSilent(context.cluster, links.To(peer), peer, request);
+  const auto ask = [&](const Peer& peer, const Recall& request, Contact& contact) {
+    return AskUnlessSilent(context.cluster, links.To(peer), peer, request, contact);
   };
-  const Answers answers = co_await AskAll(ask, open_log.id(), state, open_log.entries.last());
+  const Answers poll =
+      co_await AskAll(ask, open_log.id(), state, open_log.entries.last(), patience);
+  if (!poll.silent().empty()) patience = std::min(2 * patience, kLongestPatience);
+  const auto& answers = poll.answers();
   if (answers.empty()) co_return;
   // Only now, so that it covers all that the answers can rightly know of.
   const Position last = co_await open_log.ConfirmLast();
@@ -189,10 +211,11 @@ Task<Recalled> AnswerRecall(OpenLog& open_log, Recall request, bool has_other_so
 Task<Recollection> AskPeersAbout(Cluster& cluster, PeerLinks& links, LogId log,
                                  const DirectoryState& state, Position last) {
   if (!CanBeWeighed(state, last)) co_return {};
-  const auto ask = [&](const Peer& peer, const Recall& request) {
-    return KeepAsking(cluster, links.To(peer), peer, request);
+  const auto ask = [&](const Peer& peer, const Recall& request, Contact& contact) {
+    return KeepAsking(cluster, links.To(peer), peer, request, contact);
   };
-  const Answers answers = co_await AskAll(ask, log, state, last);
+  const Answers poll = co_await AskAll(ask, log, state, last, kPatience);
+  const auto& answers = poll.answers();
   const bool source_answers = answers.contains(state.origin.name);
   const Scales scales(state, last);
   Recollection best;
@@ -216,6 +239,7 @@ Task<Recollection> AskPeersAbout(Cluster& cluster, PeerLinks& links, LogId log,
 Task<> HeedLateWitnesses(OpenLog& open_log, PeerLinks& links, std::function<bool()> has_fork) {
   Position seen = 0;
   Instant may_ask_at{};
+  Duration patience = kPatience;
   while (true) {
     const Settings& settings = open_log.state().settings;
     if (settings.TakesEntries() && seen != open_log.entries.last()) {
@@ -224,7 +248,7 @@ Task<> HeedLateWitnesses(OpenLog& open_log, PeerLinks& links, std::function<bool
     }
     const bool is_due = settings.TakesWrites() ? has_fork() : settings.TakesEntries();
     if (is_due && Now() >= may_ask_at) {
-      std::ignore = co_await Try(AskAgain(open_log, links));
+      std::ignore = co_await Try(AskAgain(open_log, links, patience));
       may_ask_at = Now() + kAskAgainInterval;
     }
     co_await Sleep(kLookInterval);

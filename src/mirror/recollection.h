@@ -34,7 +34,8 @@ struct Recall {
 
 Task<Recalled> AnswerRecall(OpenLog& open_log, Recall request, bool has_other_source);
 
-// For a takeover. Asks the log's peers, and a standby's source. Gives up on them after a second.
+// For a takeover. Asks the log's peers, and a standby's source. Gives up after a second on those
+// that show no sign of life, and leaves them to HeedLateWitnesses.
 Task<Recollection> AskPeersAbout(Cluster& cluster, PeerLinks& links, LogId log,
                                  const DirectoryState& state, Position last);
 

@@ -20,7 +20,8 @@ Task<> Swap(Cluster& cluster, Peer peer) {
         0, cluster.network().Call(address, NewsOf(cluster.settings()), {.timeout = kSwapInterval}));
   }
   while (auto answer = co_await answers.Next()) {
-    if (answer->result.ok()) co_await HearNews(cluster, std::move(*answer->result));
+    if (!answer->result.ok() || cluster.network().IsReceiver(peer.name)) continue;
+    co_await HearNews(cluster, std::move(*answer->result));
   }
 }
 

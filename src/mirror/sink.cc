@@ -15,7 +15,6 @@ constexpr size_t kMaxWaitingBytes = 64 * kMiB;
 // A commit here has more holders than the source's, and a trailer. With the same size, it could
 // never keep up with a source whose commits are full.
 constexpr size_t kCommitSizeFactor = 4;
-constexpr size_t kMaxSources = 64;
 // Commits are asked to take at most a third of the time, since each costs k+m messages.
 constexpr int kPaceFactor = 3;
 // Slow commits take several batches each anyway, so a longer pause would mostly add lag. See
@@ -36,6 +35,7 @@ Task<size_t> CountByRows(Applier& applier, RunPtr run) {
 
 Sink::Sink(OpenLog& open_log)
     : open_log_(open_log),
+      sources_(open_log),
       committer_(open_log.context, open_log.entries, open_log.proof, open_log.turn,
                  kCommitSizeFactor),
       large_turn_(open_log.context, open_log.applier, work_),
@@ -47,7 +47,7 @@ Future<SinkState> Sink::Answer(Probe probe) { return Start(scope_, Describe(std:
 
 Task<SinkState> Sink::Describe(Probe probe) {
   co_await YieldIfOutranked(open_log_, probe.news);
-  NoteSource(probe.route.from, {probe.source_name, probe.source_addresses});
+  sources_.NoteCall(probe.route.from, {probe.source_name, probe.source_addresses});
   std::optional<std::string> damage = open_log_.landed.WhyUnsound();
   if (!damage) {
     // Below full width the log's tail is not stored widely enough to be claimed.
@@ -117,7 +117,8 @@ Task<> Sink::SettleEnd() {
 }
 
 std::optional<SinkTime> Sink::Answer(const CheckIn& check_in) {
-  NoteSource(check_in.route.from, check_in.source);
+  sources_.NoteCall(check_in.route.from, check_in.source);
+  sources_.NoteShipment(check_in.route.from);
   NoteLag(check_in.lag_ms);
   if (check_in.time && open_log_.state().grant.term != TermId{})
     HearSource(open_log_, *check_in.time);
@@ -127,10 +128,6 @@ std::optional<SinkTime> Sink::Answer(const CheckIn& check_in) {
     Fail(Fault::kUnavailable, "the log lacks entries that have landed");
   }
   return TimeForReceipt(open_log_);
-}
-
-void Sink::NoteSource(ClusterId id, Origin source) {
-  if (!source.name.empty() && sources_.size() < kMaxSources) sources_[id] = std::move(source);
 }
 
 void Sink::NoteLag(int64_t lag_ms) {
@@ -169,23 +166,8 @@ void Sink::CheckTakesEntries(const Reign& source, Position end) const {
   }
 }
 
-std::vector<Address> Sink::SourceOwners() const {
-  std::vector<Address> owners;
-  for (const auto& [id, source] : sources_) {
-    if (!source.addresses.empty()) owners.push_back(source.addresses.front());
-  }
-  return owners;
-}
-
 bool Sink::StartsTerm(const Batch& batch, Position end) const {
   return batch.chunk.last > end && open_log_.state().history.IdAt(end + 1) != batch.term.id;
-}
-
-Origin Sink::OriginOf(ClusterId source, const Filter& filter) const {
-  const auto known = sources_.find(source);
-  Origin origin = known != sources_.end() ? known->second : open_log_.state().origin;
-  origin.filter = filter;
-  return origin;
 }
 
 // How many of its first entries full disks may take.
@@ -229,6 +211,8 @@ Task<Committer::Part> Sink::Admit(Batch batch, uint64_t number) {
   }
   const auto [end, end_time_ms] = committer_.end();
   CheckFollows(open_log_.state(), end, batch);
+  if (end == 0) sources_.RequireMayFill(batch.route.from);
+  sources_.NoteShipment(batch.route.from);
   if (batch.time) HearSource(open_log_, *batch.time);
   if (batch.chunk.last <= end) co_return Committer::Part{};
 
@@ -258,8 +242,8 @@ Task<Committer::Part> Sink::Admit(Batch batch, uint64_t number) {
     // A term with no entries yet is harmless: the next takeover or the next term drops it.
     const ClusterId source = batch.route.from;
     Edit edit{.term = std::move(term),
-              .origin = OriginOf(source, batch.filter),
-              .sole_source = HasOtherSource(source) ? ClusterId{} : source};
+              .origin = sources_.OriginAfter(source, batch.filter),
+              .sole_source = sources_.HasOther(source) ? ClusterId{} : source};
     co_await open_log_.directory->Commit(std::move(edit)).Get();
   }
   // Decompressing and the term's edit let other tasks run.

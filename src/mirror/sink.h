@@ -4,6 +4,7 @@
 
 #include "log/owner/open_log.h"
 #include "mirror/messages.h"
+#include "mirror/sources.h"
 
 namespace harbor {
 
@@ -23,10 +24,8 @@ class Sink {
   // The lag that a source reported a moment ago, or 0.
   Duration lag() const { return Now() - heard_at_ < 2s ? source_lag_ : Duration{}; }
   uint64_t bytes_received() const { return bytes_received_ + open_log_.landed.bytes_collected(); }
-  // For each source that has probed this sink, the node that did so last.
-  std::vector<Address> SourceOwners() const;
-  // Whether this owner has heard from a source besides that one.
-  bool HasOtherSource(ClusterId id) const { return sources_.size() > sources_.count(id); }
+  Upstream upstream() const { return sources_.upstream(); }
+  bool HasOtherSource(ClusterId id) const { return sources_.HasOther(id); }
 
  private:
   struct Waiting {
@@ -50,7 +49,6 @@ class Sink {
   Task<SinkState> Describe(Probe probe);
   Task<> SettleEnd();
   bool LacksRoomAfter(Position last) const;
-  void NoteSource(ClusterId id, Origin source);
   void NoteLag(int64_t lag_ms);
   Task<> Run();
   Task<> TakeFirst();
@@ -61,7 +59,6 @@ class Sink {
   void Reply(Waiting& waiting, Result<BatchReceipt> receipt);
   bool StartsTerm(const Batch& batch, Position end) const;
   void CheckTakesEntries(const Reign& source, Position end) const;
-  Origin OriginOf(ClusterId source, const Filter& filter) const;
   Task<Empty> Load(SeedRows piece);
   Task<> BeginSeed(const SeedRows& piece);
   Task<RowTally> TallyStored(Bytes from, Bytes to, std::shared_ptr<const Rows> but);
@@ -72,7 +69,7 @@ class Sink {
   OpenLog& open_log_;
   std::deque<Waiting> waiting_;
   size_t waiting_bytes_ = 0;
-  std::map<ClusterId, Origin> sources_;
+  Sources sources_;
   Duration source_lag_{};
   Instant heard_at_{};
   uint64_t bytes_received_ = 0;

@@ -67,8 +67,9 @@ SeedProgress Sink::ProgressOfSeed() {
 Task<> Sink::BeginSeed(const SeedRows& piece) {
   CheckStart(piece);
   CheckFills(open_log_.state().settings, piece.filter);
+  sources_.RequireMayFill(piece.route.from);
   const auto no_trimming = co_await open_log_.trimmer.turn().Lock();
-  Edit edit{.origin = OriginOf(piece.route.from, piece.filter),
+  Edit edit{.origin = sources_.OriginAfter(piece.route.from, piece.filter),
             .start_after = piece.start,
             .seed = Seed{.copying = true,
                          .source = piece.route.from,

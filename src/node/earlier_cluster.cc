@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <ranges>
 
+#include "core/runtime/poll.h"
 #include "log/takeover/witnesses.h"
 #include "node/identity_messages.h"
 
@@ -12,39 +12,59 @@ namespace harbor {
 namespace {
 
 constexpr Duration kPatience = 1s;
+// A new cluster must be able to start without some of its machines. The watcher goes on asking.
+constexpr Duration kLongestWait = 15s;
 constexpr Duration kLookInterval = 2s;
 // In a larger cluster each node asks a few, and all together still ask everyone.
 constexpr size_t kAllAskedUpTo = 32;
 constexpr size_t kFewAsked = 8;
 
-// Asks those that have not joined, in id order from `first`.
-Task<std::optional<NodeIdentity>> FindVeteran(Network& network, const View& view,
-                                              std::vector<Callee> listed, NodeId first) {
+using Identities = Poll<Address, NodeIdentity>;
+
+std::optional<NodeIdentity> VeteranAmong(const Identities& identities, ClusterId own) {
+  for (const auto& [address, identity] : identities.answers()) {
+    if (identity.cluster != ClusterId{} && identity.cluster != own) return identity;
+  }
+  return std::nullopt;
+}
+
+// Asks those that have not joined, in id order from `first`, until one is a veteran. Leaves out
+// those where no node runs, since they will not answer before somebody starts them.
+Task<Identities> AskOutsiders(Network& network, const View& view, std::vector<Callee> listed,
+                              NodeId first) {
   const size_t most = listed.size() <= kAllAskedUpTo ? kAllAskedUpTo : kFewAsked;
   std::erase_if(listed, [&](const Callee& node) { return view.Find(node.party.node) != nullptr; });
   std::ranges::sort(listed, {},
                     [&](const Callee& node) { return Raw(node.party.node) - Raw(first); });
+  listed.resize(std::min(listed.size(), most));
   const ClusterId own = view.settings.id;
   Gather<NodeIdentity> answers;
-  for (const Callee& node : listed | std::views::take(most)) {
+  for (size_t i = 0; i < listed.size(); ++i) {
     // The priority of pings and clocks, whose connections go to the next nodes too.
-    answers.Add(0, network.Call(node, GetIdentity{}, {Priority::kCommit, kPatience}));
+    answers.Add(i, network.Call(listed[i], GetIdentity{}, {Priority::kCommit, kPatience}));
   }
+  Identities identities;
   while (auto answer = co_await answers.Next()) {
-    if (!answer->result.ok()) continue;
-    const ClusterId cluster = answer->result->cluster;
-    if (cluster != ClusterId{} && cluster != own) co_return std::move(*answer->result);
+    if (answer->result.Is(Fault::kUnreachable)) continue;
+    identities.Note(listed[answer->tag].address, std::move(answer->result));
+    if (VeteranAmong(identities, own)) break;
   }
-  co_return std::nullopt;
+  co_return identities;
 }
 
 }  // namespace
 
-Task<> RequireNoEarlierCluster(Cluster& cluster, View view, std::vector<Callee> listed) {
+Task<> RequireNoEarlierCluster(Cluster& cluster, View view, std::vector<Callee> listed,
+                               Instant since) {
   std::erase_if(listed, [&](const Callee& node) { return node.party.node == cluster.self(); });
   // The same ones at each try, so that a node cannot get past a veteran by trying often.
-  const auto veteran =
-      co_await FindVeteran(cluster.network(), view, std::move(listed), cluster.self());
+  const Identities others =
+      co_await AskOutsiders(cluster.network(), view, std::move(listed), cluster.self());
+  const auto veteran = VeteranAmong(others, view.settings.id);
+  if (!veteran && !others.silent().empty() && Now() < since + kLongestWait) {
+    Fail(Fault::kUnavailable, "the node at {} has yet to say whether it has been in a cluster",
+         *others.silent().begin());
+  }
   // It may have founded the cluster just now.
   if (!veteran || (co_await ReadView(cluster.meta())).settings.id == veteran->cluster) co_return;
   Fail(Fault::kUnavailable,
@@ -65,7 +85,9 @@ Task<> WatchForEarlierCluster(Cluster& cluster, std::vector<Callee> listed) {
     const size_t turns = cluster.view().members.size() / kAllAskedUpTo + 1;
     co_await Sleep(kLookInterval * static_cast<int64_t>(is_large ? 1 + Random() % turns : 1));
     const NodeId first = is_large ? static_cast<NodeId>(Random()) : cluster.self();
-    veteran = co_await FindVeteran(cluster.network(), cluster.view(), listed, first);
+    const Identities others =
+        co_await AskOutsiders(cluster.network(), cluster.view(), listed, first);
+    veteran = VeteranAmong(others, cluster.settings().id);
   }
   // A cluster whose history comes from a peer gives no false nil, and may be the only copy.
   const Settings& settings = cluster.settings();

@@ -8,8 +8,9 @@
 namespace harbor {
 
 // For a node with a new disk, before the cluster has any logs. Throws kUnavailable if a node of
-// `listed` has been in another cluster than etcd's.
-Task<> RequireNoEarlierCluster(Cluster& cluster, View view, std::vector<Callee> listed);
+// `listed` has been in another cluster than etcd's, or, for a while after `since`, if one hangs.
+Task<> RequireNoEarlierCluster(Cluster& cluster, View view, std::vector<Callee> listed,
+                               Instant since);
 
 // Goes on asking the nodes of `listed` until all have joined. Stops every log if one has been in
 // another cluster, and this one has begun a history of its own. Never ends.

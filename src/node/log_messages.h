@@ -63,8 +63,11 @@ struct LogDescription {
   Seed seed;
   WallMs date_ms = 0;  // As its cluster agrees on it.
   Added<CatchUpGoal> catch_up;
+  // LogClock::TimeWithGaps and KnowsTime.
+  Added<WallMs> time_ms;
+  Added<bool> knows_time;
   HARBOR_FIELDS(settings, history, origin, first, end, whole, writable, earliest_rewind, widening,
-                seed, date_ms, catch_up);
+                seed, date_ms, catch_up, time_ms, knows_time);
 };
 
 // Linearizable. Waits until the log has bound this version of the settings, or a later one.

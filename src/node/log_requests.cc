@@ -265,7 +265,9 @@ Task<LogDescription> Describe(OpenLog& open_log, DescribeLog request) {
                            .widening = state.widening,
                            .seed = state.seed,
                            .date_ms = open_log.context.cluster.clock().Civil(),
-                           .catch_up = state.catch_up};
+                           .catch_up = state.catch_up,
+                           .time_ms = open_log.executor.clock().TimeWithGaps(),
+                           .knows_time = open_log.executor.clock().KnowsTime()};
 }
 
 Task<Position> FindPosition(OpenLog& open_log, FindPositionBefore request) {

@@ -80,6 +80,7 @@ class Membership {
   std::vector<std::string> trusted_clusters_;
   std::vector<Callee> listed_;
   bool moved_;
+  const Instant started_at_ = Now();
   bool is_founder_ = false;  // It joined with a new disk, before there were any logs.
   std::optional<Identity> identity_;
   bool has_old_identity_ = false;

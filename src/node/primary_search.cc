@@ -59,7 +59,7 @@ std::set<Address> PrimarySearch::ChooseAddresses(const std::vector<Address>& sou
   };
   choose(source);
   for (const Peer& peer : cluster_.settings().peers) {
-    choose(peer.addresses);
+    if (!cluster_.network().IsReceiver(peer.name)) choose(peer.addresses);
   }
   return chosen;
 }

@@ -4,53 +4,51 @@
 
 #include "core/runtime/promise.h"
 #include "log/owner/rewind_check.h"
+#include "mirror/abandoned_pause.h"
 #include "mirror/following.h"
+#include "mirror/reign_news.h"
 
 namespace harbor {
 namespace {
 
 constexpr int kStateTries = 3;
 
-Task<LivePrimary> AskPeer(Cluster& cluster, Peer peer, IsLeading question) {
-  const Location found = co_await FindAtAnyAddress(cluster, std::move(peer), question.log);
-  if (found.owner.empty()) co_return {};
-  co_return co_await cluster.network().Call(found.owner, question);
+Task<LivePrimary> AskSources(Cluster& cluster, LogHost& host, IsLeading question) {
+  Upstream upstream = host.Get(question.log).mirror.sink().upstream();
+  return AskWhoLeads(cluster, std::move(upstream), std::move(question));
 }
 
-Task<LivePrimary> AskSources(Cluster& cluster, LogHost& host, LogId log,
-                             std::vector<ClusterId> askers) {
+LivePrimary AnswerAsPrimary(Cluster& cluster, ClusterId asker) {
   const Settings& own = cluster.settings();
-  askers.push_back(own.id);
-  const IsLeading question{log, own.followed, askers};
-  Gather<LivePrimary> answers;
-  for (const Address& source : host.Get(log).mirror.sink().SourceOwners()) {
-    answers.Add(0, cluster.network().Call(source, question));
-  }
-  // Its source may not have called since the log opened.
-  if (const Origin& origin = host.Get(log).open_log.state().origin; !origin.addresses.empty()) {
-    answers.Add(0, AskPeer(cluster, {origin.name, origin.addresses}, question));
-  }
-  // Its successor may never call it.
-  for (const Peer& peer : own.peers) {
-    if (own.IsFrozen()) answers.Add(0, AskPeer(cluster, peer, question));
-  }
-  while (auto answer = co_await answers.Next()) {
-    if (answer->result.ok() && !answer->result->name.empty()) co_return *answer->result;
-  }
-  co_return {};
+  const auto peer = std::ranges::find(own.peers, asker, &Peer::id);
+  const bool is_peer = peer != own.peers.end();
+  return {.name = own.name,
+          .ships_to_asker = is_peer && !peer->paused,
+          .ignores_asker = is_peer && cluster.network().IsReceiver(peer->name)};
 }
 
 Task<LivePrimary> OnIsLeading(Cluster& cluster, LogHost& host, IsLeading request) {
+  const Settings& own = cluster.settings();
+  if (request.askers.empty() || std::ranges::count(request.askers, own.id) > 0) co_return {};
   const OpenLog& open_log = host.Get(request.log).open_log;
-  const Reign reign = ReignOf(open_log);
+  const bool log_leads = open_log.state().settings.TakesWrites();
+  const Reign reign = log_leads ? ReignOf(open_log) : NewsOf(own).latest;
+  if (reign.founder != request.followed.founder) co_return {};
   // An asker to which nobody ships may have missed a change of roles.
-  const bool serves_asker = reign == request.followed || reign.Supersedes(request.followed);
-  const bool is_well = open_log.context.writable() && !open_log.context.standing.IsHeldUp();
-  if (!serves_asker || !is_well || std::ranges::count(request.askers, cluster.settings().id) > 0) {
-    co_return {};
+  const bool serves_asker = !request.followed.Supersedes(reign);
+  if (const auto* pausing = own.role.As<roles::Pausing>(); pausing != nullptr && serves_asker) {
+    co_return {.hand_over = HandOver{own.name, pausing->heir}};
   }
-  if (open_log.state().settings.TakesWrites()) co_return {cluster.settings().name};
-  co_return co_await AskSources(cluster, host, request.log, std::move(request.askers));
+  if (log_leads && own.TakesWrites()) {
+    const bool is_well = open_log.context.writable() && !open_log.context.standing.IsHeldUp();
+    if (!serves_asker || !is_well) co_return {};
+    co_return AnswerAsPrimary(cluster, request.askers.front());
+  }
+  // The cluster may have been crowned before this log, or this node, has heard of it.
+  const bool may_lead = serves_asker ? own.TakesWrites() : own.TakesEntries();
+  LivePrimary found = co_await AskSources(cluster, host, std::move(request));
+  if (may_lead) found.is_unsettled = true;
+  co_return found;
 }
 
 Task<> UntilApplied(OpenLog& open_log, AwaitState::Reply& problem) {
@@ -79,11 +77,12 @@ void ServePromotionRequests(RpcServer& server, Cluster& cluster, LogHost& host) 
       [&cluster](Predecessor request) { return GiveWayIfReplacing(cluster, std::move(request)); });
   server.Handle<ReignNews>(
       [&cluster](ReignNews news) { return HearNews(cluster, std::move(news)); });
+  server.Handle<CallOff>([&cluster](CallOff request) { return OnCallOff(cluster, request); });
   server.Handle<IsLeading>([&cluster, &host](IsLeading request) {
     return OnIsLeading(cluster, host, std::move(request));
   });
   server.Handle<NameLivePrimary>([&cluster, &host](NameLivePrimary request) {
-    return AskSources(cluster, host, request.log, {});
+    return AskSources(cluster, host, {request.log});
   });
   server.Handle<RehearseRewind>([&host](RehearseRewind request) {
     OpenLog& open_log = host.Get(request.log).open_log;

@@ -2,36 +2,18 @@
 
 // What nodes are asked around a promotion.
 
+#include "mirror/leading.h"
 #include "node/log_host.h"
 
 namespace harbor {
 
-struct LivePrimary {
-  std::string name;  // Empty if there is none.
-  HARBOR_FIELDS(name);
-};
-
 // Yields this log's primary if that answers, if only through relays, and can take writes.
 struct NameLivePrimary {
   static constexpr std::string_view kMethod = "log.name_live_primary";
-  // All that a disaster may lose to looking for one.
-  static constexpr Duration kPatience = 1500ms;
   using Reply = LivePrimary;
 
   LogId log{};
   HARBOR_FIELDS(log);
-};
-
-// The same question, to another cluster. Whether that ships at the moment does not matter. One that
-// is no primary passes the question on.
-struct IsLeading {
-  static constexpr std::string_view kMethod = "mirror.is_leading";
-  using Reply = LivePrimary;
-
-  LogId log{};
-  Reign followed;
-  std::vector<ClusterId> askers;  // So that the question does not circle in a ring.
-  HARBOR_FIELDS(log, followed, askers);
 };
 
 // Waits for the log's state to have all of its entries. Yields why it does not, or nothing.

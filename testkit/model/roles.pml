@@ -4,6 +4,7 @@
  * either cluster, all at once, and each may be suspended for ever between any two steps. Meanwhile
  * primaries take up to WRITES writes, entries are shipped, and news travels, or the link is cut.
  * With FOUNDING, cluster 0 is new, and cluster 1 may hold the data of an earlier one of its name.
+ * With ABANDON, the nodes of cluster 0 may take a switchover for abandoned, as in abandoned_pause.cc.
  *
  * Each of these weakenings must fail:
  *   NO_SIGNATURE     a step commits although another command has signed since
@@ -12,6 +13,8 @@
  *   FORGET_RESERVED  a promotion need not outrank the reign that was reserved for an heir
  *   EXPORT_EARLY     `rejoin` exports before it has frozen the cluster
  *   NO_VERSION       a log obeys an order to go back under any settings
+ *   NO_CALL_OFF      (with ABANDON) the heir agrees to end a pause, but signs nothing
+ *   ANY_PAUSE        (with ABANDON) the heir's word ends a pause that has been signed anew since
  *   SILENCE          (with FOUNDING) a founding cluster takes silence, or a peer with no open log, for consent
  *
  * Assumed: a log has bound a step before its command goes on, since each command waits for that. The
@@ -88,6 +91,26 @@ end:
   :: c = 1 - c
   od
 }
+
+#ifdef ABANDON
+active proctype EndPause() {
+  byte paused, reign;
+  atomic { role[0] == Pausing -> paused = signature[0]; reign = reserved[0] }
+  atomic {
+    role[1] == Standby && followed[1] < reign;
+#ifndef NO_CALL_OFF
+    signature[1]++
+#endif
+  }
+  atomic {
+#ifdef ANY_PAUSE
+    role[0] == Pausing ->
+#else
+    role[0] == Pausing && signature[0] == paused ->
+#endif
+    Enter(0, Primary); Judge() }
+}
+#endif
 
 /* RoleChange. A cluster may have followed the reign `expected` by itself. */
 #ifdef NO_SIGNATURE

@@ -67,7 +67,7 @@ def test_weakened_rule_fails(defines, broken):
     assert f"{broken} fails" in check(defines)
 
 
-@pytest.mark.parametrize("defines", ["COMMANDS=3", "FOUNDING"])
+@pytest.mark.parametrize("defines", ["COMMANDS=3", "FOUNDING", "ABANDON"])
 def test_rules_of_roles_hold(defines):
     assert "no property fails" in check(f"--model roles {defines}")
 
@@ -81,6 +81,8 @@ def test_rules_of_roles_hold(defines):
         ("FORGET_RESERVED", "later_promotion_stands"),
         ("EXPORT_EARLY", "writes_are_kept"),
         ("NO_VERSION", "writes_are_kept"),
+        ("ABANDON NO_CALL_OFF", "writes_in_one_place"),
+        ("ABANDON ANY_PAUSE", "writes_in_one_place"),
         ("FOUNDING SILENCE", "earlier_data_is_heeded"),
     ],
 )

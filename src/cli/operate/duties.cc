@@ -24,10 +24,9 @@ constexpr size_t kListsAtOnce = 8;
 // change of duty afterwards, so silence will not do.
 Task<bool> RefreshAndConfirm(Site& site) {
   co_await site.Refresh();
-  const std::optional<bool> is_old =
-      co_await FindWhetherEtcdIsOld(site.network(), site.meta(), site.view());
-  if (is_old.value_or(false)) FailAsOld(site.name());
-  co_return is_old.has_value();
+  const Truth is_old = co_await FindWhetherEtcdIsOld(site.network(), site.meta(), site.view());
+  if (is_old == Truth::kYes) FailAsOld(site.name());
+  co_return is_old != Truth::kUnknown;
 }
 
 void CheckOthersSuffice(Site& site, const Member& member) {

@@ -6,6 +6,7 @@
 #include "cli/operate/given_up.h"
 #include "cli/operate/one_moment.h"
 #include "cli/operate/peers.h"
+#include "cli/operate/primary_guard.h"
 #include "cli/operate/reigns.h"
 #include "mirror/admission.h"
 #include "node/promotion_requests.h"
@@ -14,9 +15,6 @@ namespace harbor {
 namespace {
 
 constexpr size_t kPeerAddresses = 12;
-constexpr Duration kAskAgain = 100ms;
-// A primary that was silent this long ago may be back.
-constexpr Duration kSilenceLasts = 10s;
 
 struct Logs {
   std::vector<LogId> ids;  // Of `open`.
@@ -30,18 +28,27 @@ struct Logs {
     std::ranges::copy(std::views::values(half_seeded), std::back_inserter(all));
     return all;
   }
+
+  // Those that can ask for a primary.
+  std::vector<LogId> Askers() const {
+    const auto others = std::views::keys(half_seeded);
+    return ids.empty() ? std::vector(others.begin(), others.end()) : ids;
+  }
 };
 
-// A log that was given up has forgotten where it came from.
-Origin OriginOf(std::span<const LogDescription> logs) {
-  const auto known = [](const LogDescription& log) { return !log.origin.name.empty(); };
-  const auto found = std::ranges::find_if(logs, known);
-  return (found == logs.end() ? logs.front() : *found).origin;
+// Prefers the old primary. A log that was given up has forgotten where it came from.
+std::string SourceOf(std::span<const LogDescription> logs) {
+  std::string source;
+  for (const LogDescription& log : logs) {
+    if (log.origin.name.empty()) continue;
+    if (source.empty() || log.origin.name == log.settings.leader) source = log.origin.name;
+  }
+  return source;
 }
 
 // The cluster that these logs came from, unless they are too narrow ever to be shipped back.
 std::optional<Peer> FormerSource(std::span<const LogDescription> logs) {
-  Peer peer{.name = OriginOf(logs).name};
+  Peer peer{.name = SourceOf(logs)};
   for (const LogDescription& log : logs) {
     if (!log.origin.filter.prefixes.empty()) return std::nullopt;
     if (log.origin.name != peer.name) continue;
@@ -52,34 +59,6 @@ std::optional<Peer> FormerSource(std::span<const LogDescription> logs) {
   }
   if (peer.addresses.empty()) return std::nullopt;
   return peer;
-}
-
-// A log that is changing hands has no shipper for a moment, so it is asked again if others have.
-Task<> AskForPrimary(Site& site, std::vector<LogId> unshipped, std::string& primary) {
-  std::string name;
-  const size_t count = unshipped.size();
-  for (;; co_await Sleep(kAskAgain)) {
-    const std::vector<LogId> asked = std::exchange(unshipped, {});
-    const auto ask = [&](size_t i) { return site.CallOwner(NameLivePrimary{asked[i]}); };
-    auto answers = co_await ForEach<LivePrimary>(asked.size(), asked.size(), ask);
-    for (size_t i = 0; i < asked.size(); ++i) {
-      if (answers[i].ok() && !answers[i]->name.empty()) {
-        name = answers[i]->name;
-      } else {
-        unshipped.push_back(asked[i]);
-      }
-    }
-    if (unshipped.empty()) primary = name;
-    if (unshipped.empty() || unshipped.size() == count) co_return;
-  }
-}
-
-// Yields nothing unless one answers for every log.
-Task<std::string> PrimaryOfEveryLog(Site& site, std::vector<LogId> logs) {
-  std::string primary;
-  co_await FirstOf(AskForPrimary(site, std::move(logs), primary),
-                   Pause(NameLivePrimary::kPatience));
-  co_return primary;
 }
 
 // Asks the logs of `logs.ids`, and moves those that do not answer to `logs.waiting`. Throws, and
@@ -279,46 +258,6 @@ Task<> RehearseCut(Site& site, const Promotion& plan) {
   *rehearsed;
 }
 
-// Keeps a promotion from deposing a healthy primary, however long it takes.
-class PrimaryGuard {
- public:
-  PrimaryGuard(RoleChange& change, bool force)
-      : change_(change), force_(force), was_standby_(change.settings().TakesEntries()) {}
-
-  // Yields the name of a healthy primary, or nothing.
-  Task<std::string> Look(const Logs& logs) {
-    if (force_ || Now() < silent_until_) co_return "";
-    silent_until_ = Now() + kSilenceLasts;
-    std::vector<LogId> asked = logs.ids;
-    if (asked.empty())
-      std::ranges::copy(std::views::keys(logs.half_seeded), std::back_inserter(asked));
-    co_return co_await PrimaryOfEveryLog(change_.site(), std::move(asked));
-  }
-
-  Task<> RefuseBesidePrimary(const Logs& logs) {
-    const std::string primary = co_await Look(logs);
-    if (primary.empty()) co_return;
-    if (!was_standby_ || IsGoingBack(change_)) {
-      Fail(Fault::kRefused,
-           "{} is a healthy primary, and answers for every log. To follow it, use `harbor "
-           "rejoin`. To depose it anyway, and leave its writes behind, add --force",
-           primary);
-    }
-    if (change_.settings().IsFrozen()) co_await change_.Commit(role_events::Reopen{});
-    Fail(Fault::kRefused,
-         "{0} is a healthy primary, and answers for every log. To swap the roles "
-         "and lose nothing, run `harbor switchover --to {1}` on the primary. To depose it anyway, "
-         "and leave its newest writes behind, add --force",
-         primary, change_.site().name());
-  }
-
- private:
-  RoleChange& change_;
-  bool force_;
-  bool was_standby_;
-  Instant silent_until_ = Instant::min();
-};
-
 Task<uint64_t> GoBackToOneMoment(RoleChange& change, const Promotion& plan, Export& out) {
   std::vector<Position> kept;
   kept.reserve(plan.logs.size());
@@ -382,10 +321,10 @@ Task<Promotion> Promote(Site& site, PromoteOptions options) {
   if (consistent && !IsGoingBack(change)) co_await RehearseCut(site, plan);
   PrimaryGuard guard(change, options.force);
   if (options.dry_run) {
-    plan.live_primary = co_await guard.Look(logs);
+    plan.live_primary = (co_await guard.Look(logs.Askers())).name;
     co_return co_await Report(site, std::move(plan), logs.ids, logs);
   }
-  co_await guard.RefuseBesidePrimary(logs);
+  co_await guard.RefuseBesidePrimary(logs.Askers());
 
   // This closes the sinks and stops any earlier command, so each log's end, and the era, are final.
   co_await change.Commit(role_events::Close{.keeps_cut = consistent});
@@ -394,13 +333,13 @@ Task<Promotion> Promote(Site& site, PromoteOptions options) {
   const std::vector<LogId> planned = logs.ids;
   plan = co_await Plan(change, logs, consistent);
   if (consistent) {
-    co_await guard.RefuseBesidePrimary(logs);
+    co_await guard.RefuseBesidePrimary(logs.Askers());
     plan.exported = co_await GoBackToOneMoment(change, plan, *options.consistent);
   }
 
   const std::optional<Peer> source = FormerSource(logs.Described());
   if (source) plan.former_source = source->name;
-  co_await guard.RefuseBesidePrimary(logs);
+  co_await guard.RefuseBesidePrimary(logs.Askers());
   co_await change.Commit(role_events::Crown{plan.reign}, [&](Settings& settings) {
     std::ranges::copy(std::views::keys(logs.waiting), std::back_inserter(settings.unseen));
     if (source) ShipTo(settings, *source);

@@ -122,15 +122,13 @@ Task<std::optional<Pointer>> ReadPointer(MetaStore& meta, LogId log) {
 
 // Whether a running node or a takeover has found that etcd was restored from a backup.
 Task<bool> IsKnownToBeOld(Site& site, const View& view) {
-  if ((co_await FindWhetherEtcdIsOld(site.network(), site.meta(), view)).value_or(false))
-    co_return true;
   const std::vector<LogId> logs = AllLogs(view);
   const auto read = [&](size_t i) { return ReadPointer(site.meta(), logs[i]); };
   for (auto& read_one : co_await ForEach<std::optional<Pointer>>(logs.size(), kLogsAtOnce, read)) {
     const std::optional<Pointer>& pointer = *read_one;
     if (pointer && pointer->doubt && pointer->doubt->etcd_is_old) co_return true;
   }
-  co_return false;
+  co_return co_await site.IsEtcdOld();
 }
 
 Task<FoundDirectory> FindLog(Site& site, const DirectorySearch& search, LogId log,

@@ -13,15 +13,15 @@ namespace {
 // More than one, since a log may be changing hands.
 constexpr uint32_t kLogsAsked = 4;
 
-Task<> AskForLivePrimary(Site& site, std::string& name) {
+Task<> AskForLivePrimary(Site& site, LivePrimary& live) {
   Gather<LivePrimary> answers;
   const uint32_t logs = site.settings().logs;
   for (uint32_t log = 0; log < logs; log += std::max(logs / kLogsAsked, 1U)) {
     answers.Add(0, site.CallOwner(NameLivePrimary{LogId{log}}));
   }
   while (auto answer = co_await answers.Next()) {
-    if (answer->result.ok()) name = answer->result->name;
-    if (!name.empty()) co_return;
+    if (answer->result.ok()) live = *answer->result;
+    if (!live.name.empty()) co_return;
   }
 }
 
@@ -31,11 +31,12 @@ Task<std::optional<Rival>> FindRival(Site& site) {
   co_await site.Refresh();
   const Settings own = site.settings();
   if (own.role == Role::kPrimary) co_return std::nullopt;
-  std::string live;
-  co_await FirstOf(AskForLivePrimary(site, live), Pause(NameLivePrimary::kPatience));
+  LivePrimary live;
+  co_await FirstOf(AskForLivePrimary(site, live), Pause(IsLeading::kPatience));
   const auto* pausing = own.role.As<roles::Pausing>();
   const std::string& known = pausing != nullptr ? pausing->heir : own.leader;
-  if (!live.empty()) co_return Rival{live, true};
+  if (live.ignores_asker.value_or(false)) co_return std::nullopt;
+  if (!live.name.empty()) co_return Rival{live.name, true};
   if (known.empty() || known == own.name) co_return std::nullopt;
   co_return Rival{known, false};
 }
@@ -56,7 +57,7 @@ Task<> RequireNobodyDeposed(const LogDescription& own, Network& link, Location p
   if (force || !ours.Supersedes(theirs)) co_return;
   const IsLeading question{LogId{}, theirs, {own.settings.id}};
   auto primary =
-      co_await Try(link.Call(peer.owner, question, {.timeout = 2 * NameLivePrimary::kPatience}));
+      co_await Try(link.Call(peer.owner, question, {.timeout = 2 * IsLeading::kPatience}));
   // A standby that gets no answer from its source gives none in time.
   if (primary.Is(Fault::kTimeout) || primary->name.empty()) co_return;
   Fail(Fault::kRefused,

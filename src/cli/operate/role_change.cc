@@ -2,15 +2,13 @@
 
 #include <algorithm>
 
+#include "cluster/members/change_signature.h"
 #include "cluster/members/record_upkeep.h"
 
 namespace harbor {
 namespace {
 
 constexpr Duration kRetryPause = 100ms;
-
-// Among the watched keys, so that it is read with the settings, and mended like them.
-std::string RecordKey() { return fmt::format("{}change", kViewPrefix); }
 
 [[noreturn]] void FailAsChanged(const Settings& now) {
   Fail(Fault::kRefused,
@@ -30,7 +28,7 @@ void RequireSameStanding(const Settings& checked, const Settings& now) {
 
 RoleChange::RoleChange(Site& site) : site_(site), known_{.settings = site.settings()} {
   const auto& records = site.view().records();
-  if (const auto found = records.find(RecordKey()); found != records.end()) {
+  if (const auto found = records.find(ChangeKey()); found != records.end()) {
     known_ = StateOf(site.settings(), found->second.value);
   }
 }
@@ -54,7 +52,7 @@ RoleChange::State RoleChange::StateOf(Settings settings, BytesView record) {
 
 // A transaction expects what it replaces, so it is safe to send again.
 Task<MetaStore::Outcome> RoleChange::Exchange(MetaStore::Transaction transaction) {
-  transaction.get = {SettingsKey(), RecordKey()};
+  transaction.get = {SettingsKey(), ChangeKey()};
   for (const Instant give_up = Now() + Site::kPatience;; co_await Sleep(kRetryPause)) {
     auto outcome = co_await Try(site_.Commit(transaction));
     const bool may_pass = outcome.Is(Fault::kUnreachable) || outcome.Is(Fault::kTimeout);
@@ -119,8 +117,8 @@ Task<> RoleChange::Write(Step step, Moment moment) {
   for (const uint64_t before = known_.record.signature; known_.record.signature == before;) {
     const State next = After(step, moment);
     MetaStore::Transaction transaction{
-        .expect = {{SettingsKey(), read.got[0].revision}, {RecordKey(), read.got[1].revision}},
-        .put = {{SettingsKey(), PackMeta(next.settings)}, {RecordKey(), PackMeta(next.record)}}};
+        .expect = {{SettingsKey(), read.got[0].revision}, {ChangeKey(), read.got[1].revision}},
+        .put = {{SettingsKey(), PackMeta(next.settings)}, {ChangeKey(), PackMeta(next.record)}}};
     if (!known_.settings.TakesEntries() && next.settings.TakesEntries()) {
       // Its logs may now end before the time through which they were once complete.
       transaction.put.emplace_back(CompleteKey(), PackMeta(WallMs{0}));

@@ -53,6 +53,7 @@ class RoleChange {
     Moment moment;
     HARBOR_FIELDS(going_back, heir, heirs_reign, paused, moment);
   };
+  // It begins as a ChangeSignature.
   struct Record {
     uint64_t signature = 0;  // Random, for each step.
     uint32_t generation = 0;

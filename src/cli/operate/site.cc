@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kRetryPause = 100ms;
 constexpr Duration kOwnerCheckInterval = 500ms;
+constexpr Duration kLongestAnswer = 4s;
 
 bool MayPassWithAHandoff(Fault fault) {
   return fault == Fault::kNotOwner || fault == Fault::kUnreachable || fault == Fault::kTimeout ||
@@ -40,9 +41,21 @@ Task<> Site::Refresh() {
   view_read_at_ = began;
 }
 
+Task<bool> Site::IsEtcdOld() {
+  Duration limit = 1s;
+  for (const Instant give_up = Now() + kPatience;; limit = std::min(2 * limit, kLongestAnswer)) {
+    // A command that was suspended has timed out without asking anyone.
+    const bool is_last_try = Now() >= give_up;
+    co_await Refresh();
+    const Truth is_old = co_await FindWhetherEtcdIsOld(network_, meta_, view_, limit);
+    if (is_old != Truth::kUnknown) co_return is_old == Truth::kYes;
+    if (is_last_try) Fail(Fault::kUnavailable, "no node of {} answers", name_);
+    co_await Sleep(kRetryPause);
+  }
+}
+
 Task<> Site::RefreshToChange() {
-  co_await Refresh();
-  if ((co_await FindWhetherEtcdIsOld(network_, meta_, view_)).value_or(false)) FailAsOld(name_);
+  if (co_await IsEtcdOld()) FailAsOld(name_);
 }
 
 Task<Settings> Site::Update(std::function<void(Settings&)> change) {

@@ -27,7 +27,10 @@ class Site {
   // Reads the view from etcd. Throws kUnavailable if no node has created the cluster yet, and
   // kRefused if its level is above the ceiling.
   Task<> Refresh();
-  // Refresh, for a command that will change something. Throws kRefused if etcd is from a backup.
+  // Refreshes, and asks the nodes whether etcd is from a backup. Waits for one to answer, and
+  // throws kUnavailable if none does.
+  Task<bool> IsEtcdOld();
+  // The same, for a command that will change something. Throws kRefused if etcd is from a backup.
   Task<> RefreshToChange();
   // UpdateSettings, and then Refresh. A role is changed through RoleChange instead.
   Task<Settings> Update(std::function<void(Settings&)> change);

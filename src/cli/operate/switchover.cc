@@ -14,7 +14,6 @@ namespace {
 
 // Writes are paused only once the standby has come this close.
 constexpr Duration kCloseEnough = 700ms;
-constexpr Duration kLongestPause = 5s;
 // Under a steady overload it comes no closer, but drains quickly once the writes stop.
 constexpr Duration kCloseEnoughIfSteady = kLongestPause / 2;
 
@@ -112,7 +111,7 @@ Task<> PauseDrainAndCrown(RoleChange& from, RoleChange& to, Reign reign) {
 }
 
 // Swaps the writer, or else gives `from` its writes back if that is surely safe.
-Task<> HandOver(RoleChange& from, RoleChange& to, Reign reign) {
+Task<> SwapWriter(RoleChange& from, RoleChange& to, Reign reign) {
   // A drain that is late says why, just before this.
   const Duration limit = kLongestPause + 500ms;
   Result<> done =
@@ -148,7 +147,7 @@ Task<Duration> Swap(RoleChange& from, Site& to_site) {
   RoleChange to(to_site);
   const Reign reign = co_await Reserve(to, from.site());
   const Instant paused_at = Now();
-  co_await HandOver(from, to, reign);
+  co_await SwapWriter(from, to, reign);
   co_await to_site.DescribeLogs();
   const Duration pause = Now() - paused_at;
   co_await BecomeStandby(from, to.settings());

@@ -46,13 +46,20 @@ class CertsTrust : public Verb {
     AddConfigOption(app, path_);
     app.add_option("peer", peer_, "The peer cluster's name")->required();
     app.add_option("authority", authority_, "The peer's ca.crt")->required()->type_name("FILE");
+    auto* receive_only =
+        app.add_flag("--receive-only", receive_only_,
+                     "It may be shipped to, but may neither ship to this cluster nor depose it");
+    app.add_flag("--may-lead", may_lead_, "It may do both, even if it gets only some keys")
+        ->excludes(receive_only);
   }
 
   int Run() override {
     const Config config = LoadConfig(path_);
     TrustPeer(config, ParseName(peer_), authority_);
-    fmt::print("{} trusts {} for shipping. {} must trust {} too.\n", config.name(), peer_, peer_,
-               config.name());
+    if (receive_only_) SetRight(config, peer_, PeerRight::kReceive);
+    if (may_lead_) SetRight(config, peer_, PeerRight::kLead);
+    fmt::print("{0} trusts {1} {2}. {1} must trust {0} too.\n", config.name(), peer_,
+               OnlyReceives(*RightOf(config, peer_)) ? "only to receive" : "for shipping");
     return kExitSuccess;
   }
 
@@ -60,6 +67,8 @@ class CertsTrust : public Verb {
   std::string path_;
   std::string peer_;
   std::string authority_;
+  bool receive_only_ = false;
+  bool may_lead_ = false;
 };
 
 class CertsExport : public Verb {

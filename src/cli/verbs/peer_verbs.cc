@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/operate/peers.h"
+#include "cli/verbs/filtered_trust.h"
 #include "cli/verbs/other_cluster.h"
 #include "front/config/trust_trial.h"
 #include "front/config/units.h"
@@ -130,6 +131,7 @@ class Add : public PeerVerb {
       Admin there(other->path);
       admin.Run(CheckPeer(admin.site(), there.network(), peer, force_));
       trust.emplace(admin.config(), *other);
+      TrustAsFilterAllows(admin.config(), admin.view().settings, peer);
     }
     std::string obstacle;
     try {
@@ -139,6 +141,7 @@ class Add : public PeerVerb {
       throw;
     }
     if (trust) trust->Confirm();
+    TrustAsFilterAllows(admin.config(), admin.view().settings, peer);
     if (!obstacle.empty()) {
       Fail(Fault::kRefused,
            "{0} is a peer now, and the log is kept for it, but nothing can be shipped: {1}. Run "
@@ -209,6 +212,9 @@ class Set : public PeerVerb {
       filter_changed |= peer.filter != before;
     }));
     fmt::print("Changed peer {}.\n", name_);
+    if (const Peer* peer = admin.view().settings.FindPeer(name_)) {
+      RestoreTrustIfWhole(admin.config(), admin.view().settings, *peer);
+    }
     if (filter_changed && !admin.view().settings.TakesWrites()) {
       fmt::print(
           "Its copy is still shipped with the filter that it was made with. To apply this one, "

@@ -10,11 +10,10 @@ namespace {
 
 // How much longer than the others a node that is marked down is waited for.
 constexpr Duration kDownNodeGrace = 100ms;
-constexpr Duration kAnswerLimit = 1s;
 
-Task<bool> AnyRemembersMore(Network& network, MetaStore& meta, View view) {
+Task<bool> AnyRemembersMore(Network& network, MetaStore& meta, View view, Duration limit) {
   Gather<EtcdMemory> answers;
-  AskForMemories(network, view, kAnswerLimit, answers);
+  AskForMemories(network, view, limit, answers);
   std::set<NodeId> awaited;
   for (const auto& [id, member] : view.members) {
     if (member.Alive()) awaited.insert(id);
@@ -31,45 +30,41 @@ Task<bool> AnyRemembersMore(Network& network, MetaStore& meta, View view) {
 
 }  // namespace
 
-Task<std::optional<bool>> AskWhetherAheadOfEtcd(Network& network, const View& view) {
-  if (IsMarkedAsRestored(view)) co_return true;
+Task<Truth> AskWhetherAheadOfEtcd(Network& network, const View& view, Duration limit) {
+  if (IsMarkedAsRestored(view)) co_return Truth::kYes;
   const IsAheadOfEtcd request{view.settings.generation, view.settings.version};
   Gather<bool> answers;
-  size_t awaited = 0;
+  std::set<NodeId> awaited;
   for (const auto& [id, member] : view.members) {
     if (member.duty == Duty::kEvicted) continue;
     // An old etcd knows neither which process a node runs now, nor whether it is up.
     Callee callee = CalleeFor(view, member);
     callee.party.incarnation = {};
-    answers.Add(member.up ? 1 : 0, network.Call(callee, request, {.timeout = kAnswerLimit}));
-    if (member.up) ++awaited;
+    answers.Add(Raw(id), network.Call(callee, request, {.timeout = limit}));
+    if (member.up) awaited.insert(id);
   }
-  bool heard_one_up = false;
-  std::optional<bool> word_of_down;
+  Poll<NodeId, bool> up;
+  Poll<NodeId, bool> down;
   Instant deadline = kNever;
   while (auto answer = co_await answers.Next(deadline)) {
-    const bool is_up = answer->tag != 0;
-    if (is_up && --awaited == 0) deadline = Now() + kDownNodeGrace;
-    if (answer->result.ok()) {
-      if (is_up && *answer->result) co_return true;
-      if (is_up) heard_one_up = true;
-      if (!is_up) word_of_down = word_of_down.value_or(false) || *answer->result;
-    }
-    if (heard_one_up && awaited == 0) co_return false;
+    const auto node = static_cast<NodeId>(answer->tag);
+    const bool is_up = awaited.erase(node) > 0;
+    if (is_up && awaited.empty()) deadline = Now() + kDownNodeGrace;
+    (is_up ? up : down).Note(node, std::move(answer->result));
+    if (up.Any(std::identity()) == Truth::kYes) co_return Truth::kYes;
+    // Every node follows etcd, so one speaks for those that are silent.
+    if (awaited.empty() && !up.answers().empty()) co_return Truth::kNo;
   }
-  co_return word_of_down;
+  if (down.answers().empty()) co_return Truth::kUnknown;
+  co_return down.Any(std::identity()) == Truth::kYes ? Truth::kYes : Truth::kNo;
 }
 
-Task<bool> AnyNodeIsAheadOfEtcd(Network& network, const View& view) {
-  co_return (co_await AskWhetherAheadOfEtcd(network, view)).value_or(false);
-}
-
-Task<std::optional<bool>> FindWhetherEtcdIsOld(Network& network, MetaStore& meta,
-                                               const View& view) {
+Task<Truth> FindWhetherEtcdIsOld(Network& network, MetaStore& meta, const View& view,
+                                 Duration limit) {
   Gather<bool> remembers_more;
-  remembers_more.Add(0, AnyRemembersMore(network, meta, view));
-  const std::optional<bool> is_ahead = co_await AskWhetherAheadOfEtcd(network, view);
-  if (is_ahead.value_or(false) || *(co_await remembers_more.Next())->result) co_return true;
+  remembers_more.Add(0, AnyRemembersMore(network, meta, view, limit));
+  const Truth is_ahead = co_await AskWhetherAheadOfEtcd(network, view, limit);
+  if (is_ahead == Truth::kYes || *(co_await remembers_more.Next())->result) co_return Truth::kYes;
   co_return is_ahead;
 }
 

@@ -4,6 +4,7 @@
 // its changes. Commands find that out by asking them.
 
 #include "cluster/members/callee.h"
+#include "core/runtime/poll.h"
 
 namespace harbor {
 
@@ -18,13 +19,12 @@ struct IsAheadOfEtcd {
   HARBOR_FIELDS(generation, version);
 };
 
-// Whether etcd is marked or any member says so, or nothing if none answers within a second. Those
+// Whether etcd is marked or any member says so. It is unknown if none answers within `limit`. Those
 // that are marked down count only if no other answers.
-Task<std::optional<bool>> AskWhetherAheadOfEtcd(Network& network, const View& view);
-// The same, where silence means no.
-Task<bool> AnyNodeIsAheadOfEtcd(Network& network, const View& view);
-// As AskWhetherAheadOfEtcd, but also looks up what the nodes remember, for those that cannot.
-Task<std::optional<bool>> FindWhetherEtcdIsOld(Network& network, MetaStore& meta, const View& view);
+Task<Truth> AskWhetherAheadOfEtcd(Network& network, const View& view, Duration limit = 1s);
+// The same, but also looks up what the nodes remember, for those that cannot.
+Task<Truth> FindWhetherEtcdIsOld(Network& network, MetaStore& meta, const View& view,
+                                 Duration limit = 1s);
 
 [[noreturn]] void FailAsOld(const std::string& cluster);
 

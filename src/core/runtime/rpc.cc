@@ -10,7 +10,8 @@ namespace {
 
 // These only ask. Any other could fill a log, or change a role or where entries are sent.
 constexpr auto kForReceivers = std::to_array<std::string_view>(
-    {"mirror.locate", "mirror.levels", "mirror.recall", "mirror.primary", "mirror.is_leading"});
+    {"mirror.locate", "mirror.levels", "mirror.recall", "mirror.primary", "mirror.is_leading",
+     "mirror.awaited", "mirror.lost"});
 
 template <class Id>
 bool Mismatch(Id named, Id actual) {

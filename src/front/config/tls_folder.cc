@@ -19,6 +19,10 @@ KeyPairFiles PairAt(const Config& config, const std::string& stem) {
   return {config.tls_dir / (stem + ".crt"), config.tls_dir / (stem + ".key")};
 }
 
+fs::path PeerFile(const Config& config, const std::string& peer) {
+  return PairAt(config, "peers/" + peer).certificate;
+}
+
 TlsFiles TlsFilesAt(const Config& config, const std::string& stem) {
   const KeyPairFiles pair = PairAt(config, stem);
   return {.certificate = pair.certificate,
@@ -121,7 +125,19 @@ void TrustPeer(const Config& config, const std::string& peer, const fs::path& au
     Fail(Fault::kInvalid, "{} is this cluster's own authority", authority.string());
   }
   fs::create_directories(config.tls_dir / "peers");
-  WriteWholeFile(PairAt(config, "peers/" + peer).certificate, pem);
+  const PeerRight right = RightOf(config, peer).value_or(PeerRight::kByDefault);
+  WriteWholeFile(PeerFile(config, peer), WithRight(pem, right));
+}
+
+std::optional<PeerRight> RightOf(const Config& config, const std::string& peer) {
+  const fs::path file = PeerFile(config, peer);
+  if (!fs::exists(file)) return std::nullopt;
+  return RightIn(ReadWholeFile(file));
+}
+
+void SetRight(const Config& config, const std::string& peer, PeerRight right) {
+  const fs::path file = PeerFile(config, peer);
+  WriteWholeFile(file, WithRight(ReadWholeFile(file), right));
 }
 
 void TrustEachOther(const Config& one, const Config& other) {

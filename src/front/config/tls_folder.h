@@ -7,6 +7,7 @@
 //   members/NAME.crt, .key    for one node or etcd member
 //   peers/CLUSTER.crt         the authorities of the clusters that it ships to or from
 
+#include "core/system/peer_right.h"
 #include "core/system/tls_credentials.h"
 #include "front/config/config.h"
 
@@ -31,9 +32,13 @@ void IssueMemberCertificate(const Config& config, const std::string& name,
 void IssueAllCertificates(const Config& config, int days = kCertificateDays);
 
 // Lets the cluster `peer`, whose authority is in the file `authority`, ship to and from this one.
+// One that was trusted before keeps its right.
 void TrustPeer(const Config& config, const std::string& peer,
                const std::filesystem::path& authority);
 void TrustEachOther(const Config& one, const Config& other);
+// Nothing if it is not trusted.
+std::optional<PeerRight> RightOf(const Config& config, const std::string& peer);
+void SetRight(const Config& config, const std::string& peer, PeerRight right);
 // The names in `peers/`, in order.
 std::vector<std::string> TrustedClusters(const Config& config);
 

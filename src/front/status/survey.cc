@@ -94,13 +94,14 @@ Task<View> AskForView(Network& network, const std::vector<Address>& addresses) {
 
 Task<> AskAll(Network& network, MetaStore& meta, Survey& survey) {
   Gather<StoreHealth> etcd;
-  Gather<bool> is_old;
+  Gather<Truth> is_old;
   if (survey.etcd_answers) {
     etcd.Add(0, AskEtcdMembers(meta));
-    is_old.Add(0, AnyNodeIsAheadOfEtcd(network, survey.view));
+    is_old.Add(0, AskWhetherAheadOfEtcd(network, survey.view));
   }
   co_await AskMembers(network, survey);
-  if (auto answer = co_await is_old.Next()) survey.etcd_is_old = *answer->result;
+  // If no node answers, the report says that instead.
+  if (auto answer = co_await is_old.Next()) survey.etcd_is_old = *answer->result == Truth::kYes;
   if (auto health = co_await etcd.Next(); health && health->result.ok()) {
     survey.etcd = std::move(*health->result);
   }

@@ -234,13 +234,24 @@ LogTime LogClock::TimeForRead(Position position, WallMs now_ms, bool is_primary)
   return time;
 }
 
-// For lag alone, where a guess is better than a figure that leaves the outage out.
+// Only for where a guess is better than a figure that leaves the outage out.
 WallMs LogClock::TimeByDate() const { return site().Civil() + LastTerm().AheadOfDate(); }
 
+bool LogClock::KnowsTime() const {
+  return directory_.state().settings.TakesWrites() || LeadOf(LastTerm().spell());
+}
+
+WallMs LogClock::LikelyNow() const { return std::max(Now(), KnowsTime() ? 0 : TimeByDate()); }
+
 int64_t LogClock::AgeMs(WallMs time_ms) const {
-  const bool is_sure = directory_.state().settings.TakesWrites() || LeadOf(LastTerm().spell());
-  const WallMs now_ms = std::max({Now(), is_sure ? 0 : TimeByDate(), time_ms});
-  return now_ms - time_ms + LastTerm().gaps.MeasuredAfter(time_ms);
+  return std::max(LikelyNow(), time_ms) - time_ms + LastTerm().gaps.MeasuredAfter(time_ms);
+}
+
+WallMs LogClock::TimeWithGaps() const {
+  const Gaps& gaps = LastTerm().gaps;
+  const OpenGaps open = gaps.Unmeasured(LastTerm().AheadOfDate()).value_or(OpenGaps{});
+  return LikelyNow() + gaps.forgotten_ms + gaps.MeasuredAfter(0) +
+         std::max<int64_t>(open.by_date_ms, 0);
 }
 
 std::optional<int64_t> LogClock::StalenessMs() const {

@@ -39,6 +39,12 @@ class LogClock {
   // The age of the last entry, unless nothing tells it.
   std::optional<int64_t> StalenessMs() const;
 
+  // The log's time with all of its gaps, on which sites agree whatever their wall clocks say. The
+  // dates stand in only for what no monotonic clock has measured.
+  WallMs TimeWithGaps() const;
+  // False on a standby that has not heard the log's time since its site booted.
+  bool KnowsTime() const;
+
   // The leads that are valid here, to be told to peers.
   std::vector<Lead> KnownLeads() const;
   // As Leads::Hear, over this cluster's steady time.
@@ -80,6 +86,7 @@ class LogClock {
   int64_t SureLead() const;
   WallMs LeastTime() const;
   WallMs TimeByDate() const;
+  WallMs LikelyNow() const;
   bool IsDateDenied() const;
   Instant EndSeenAt() const;
   Timing Wanted() const;

@@ -246,7 +246,9 @@ void DirectoryState::Empty() {
 }
 
 void DirectoryState::AddTerm(const Term& term) {
-  DropTermsAfter(term.first - 1);
+  // A term that goes on after an empty one keeps the widening with which it began.
+  const bool resumes = !term.tags.empty() && history.IdAt(term.first) == term.id;
+  DropTermsAfter(resumes ? term.first : term.first - 1);
   history.Add(term);
   const bool written_here = term.tags.empty();
   if (written_here && !origin.filter.prefixes.empty()) {

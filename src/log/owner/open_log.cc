@@ -288,6 +288,11 @@ Task<> OpenLog::BindSettings() {
       Fail(Fault::kNotOwner, "it was promoted before it was seeded");
     }
     Edit edit{.settings = context.cluster.settings().OfLog(id())};
+    const std::optional<Widening>& widening = state().widening;
+    if (!edit.settings->TakesWrites() && widening && widening->at > entries.last()) {
+      // The takeover drops its empty term, and so gives the copy its filter back.
+      Fail(Fault::kNotOwner, "going back to position {}", entries.last());
+    }
     const Settings& bound = state().settings;
     const bool promoted = !bound.TakesWrites() || bound.era != edit.settings->era;
     if (edit.settings->TakesWrites() && promoted && IsWhole(state(), entries.last())) {

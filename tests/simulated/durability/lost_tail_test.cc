@@ -129,6 +129,15 @@ TEST(LostTail, APeerIsHeardThoughMostOfItsAddressesAreDead) {
   }
 }
 
+TEST(LostTail, APeerIsHeardThoughItsAnswerIsSlow) {
+  Scenario scenario(QuietPair());
+  const Position last = LoseMirroredEntries(scenario, scenario.primary());
+  scenario.intercept = [](const Scenario::Message& message) {
+    return Scenario::Fate{.delay = message.method == Recall::kMethod ? 1s : 0s};
+  };
+  ExpectToWait(scenario, scenario.primary(), fmt::format("knows that {} was committed", last));
+}
+
 class PeersRemember : public testing::TestWithParam<const char*> {};
 INSTANTIATE_TEST_SUITE_P(Sites, PeersRemember, testing::Values("primary", "dr"));
 

@@ -177,6 +177,14 @@ TEST_F(EtcdRestoredLive, IsToldOfByADownNodeThatCannotReachIt) {
   ExpectRefused(console.RefreshToChange());
 }
 
+TEST_F(EtcdRestoredLive, IsNotChangedWhileNoNodeAnswers) {
+  RestoreFromBeforeARestart(/*marked_down=*/false);
+  CutPower(AllOf(*site_));
+  const uint64_t version = site_->view().settings.version;
+  EXPECT_TRUE(scenario_->Attempt(user_->RemovePeer(primary(), "dr")).Is(Fault::kUnavailable));
+  EXPECT_EQ(site_->view().settings.version, version);
+}
+
 class EtcdRestoredInADrain : public EtcdRestoredLive, public testing::WithParamInterface<bool> {};
 
 TEST_P(EtcdRestoredInADrain, EndsItAndRefusesToCancelIt) {
@@ -207,7 +215,7 @@ TEST_F(EtcdRestoredLive, ShowsInStatusThoughItsRevisionCaughtUpUnseen) {
   const auto restore = site_->etcd().Backup();
   ASSERT_TRUE(scenario_->Attempt(BeginDrain(console, drained.name())).ok());
   const auto status_tells = [&] {
-    return *scenario_->Attempt(AnyNodeIsAheadOfEtcd(site_->admin().network(), site_->view()));
+    return *scenario_->Attempt(AskWhetherAheadOfEtcd(site_->admin().network(), site_->view()));
   };
   for (const bool restored : {false, true}) {
     scenario_->RunFor(1min);
@@ -220,7 +228,7 @@ TEST_F(EtcdRestoredLive, ShowsInStatusThoughItsRevisionCaughtUpUnseen) {
     }
     site_->etcd().down = false;
     scenario_->RunFor(15s);
-    EXPECT_EQ(status_tells(), restored);
+    EXPECT_EQ(status_tells(), restored ? Truth::kYes : Truth::kNo);
   }
   ExpectRecoverToRebuild();
   EXPECT_EQ(site_->view().Find(drained.id())->duty, Duty::kDraining);

@@ -389,6 +389,24 @@ TEST_F(Witnesses, KeepEmptiedNodesFromFoundingAClusterBesideTheData) {
   EXPECT_TRUE(site_->etcd().records().empty());
 }
 
+TEST_F(Witnesses, ThatAreSilentForAWhileStillKeepAClusterFromBeingFounded) {
+  Start(QuietSite({1, 2}, 5));
+  scenario_->Write(3);
+  Nodes emptied = AllOf(*site_);
+  emptied.resize(3);
+  CutPower(emptied);
+  site_->etcd().Wipe();
+  for (Node* node : emptied) {
+    node->machine.drive().Wipe();
+  }
+  scenario_->intercept = [until = Now() + 10s](const Scenario::Message& message) {
+    return Scenario::Fate{.lost = message.method == "node.identity" && Now() < until};
+  };
+  site_->BootStopped();
+  scenario_->RunFor(30s);
+  EXPECT_TRUE(site_->etcd().records().empty());
+}
+
 TEST_F(Witnesses, StopAClusterThatWasFoundedWhileTheyWereOff) {
   Start(QuietSite({1, 2}, 5));
   scenario_->Write(3);

@@ -23,5 +23,25 @@ TEST(Promote, IsDatedByItsClusterAndNotByTheOperatorsMachine) {
   EXPECT_TRUE(reign_of(scenario.site("far"), 0s).Supersedes(earlier));
 }
 
+TEST(Promote, IsOrderedByTheLogsTimeAndNotByItsSitesClocks) {
+  for (const Duration skew : {Duration(10min), Duration(-10min)}) {
+    Scenario scenario(MakePlan(Topology::kFanOut));
+    for (Node& node : scenario.dr().nodes()) {
+      node.machine.SetWallSkew(skew);
+    }
+    AwaitMirrored(scenario, scenario.primary());
+    scenario.RunFor(5s);
+    scenario.world().fabric().Cut("primary", "dr");
+    scenario.world().fabric().Cut("primary", "far");
+    Reign earlier = scenario.dr().view().settings.followed;
+    for (const char* name : {"far", "dr", "far"}) {
+      scenario.RunFor(5s);
+      Site& site = scenario.site(name);
+      const Reign reign = scenario.Attempt(PlanPromotion(site, site.admin()))->reign;
+      EXPECT_TRUE(reign.Supersedes(std::exchange(earlier, reign))) << name;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace harbor::simulate

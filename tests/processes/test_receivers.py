@@ -1,0 +1,62 @@
+"""A cluster that is trusted only to receive neither deposes nor fills the one that ships to it."""
+
+import pytest
+
+from harness import wait_until
+
+
+@pytest.fixture
+def sites(init_site):
+    east, audit = (
+        init_site(name, "--role", role, "--code", "3x", "--nodes", 3, "--logs", 1).start_all()
+        for name, role in (("east", "primary"), ("audit", "standby")))
+    east.client().pipeline([("SET", "pay:1", "10"), ("SET", "card:1", "4111")])
+    return east, audit
+
+
+def trust(site, other, *flags):
+    return site.run("certs", "trust", other.name, other.tls_dir / "ca.crt", *flags).stdout
+
+
+def promote_and_meet(east, audit):
+    """Returns the role of `east` once it has seen the promotion."""
+    east.wait_mirrored("audit")
+    audit.run("promote", "--yes", "--force")
+    wait_until(lambda: (status := east.status())["role"] != "primary" or "fork" in str(status))
+    return east.status()["role"]
+
+
+def test_a_promoted_filtered_peer_does_not_stop_the_primary(sites):
+    east, audit = sites
+    east.run("peer", "add", "audit", "--prefix", "pay:")
+    assert promote_and_meet(east, audit) == "primary"
+    assert east.client().call("GET", "card:1") == b"4111"
+
+
+def test_a_filtered_peer_that_was_named_to_lead_deposes_the_primary(sites):
+    east, audit = sites
+    trust(east, audit, "--may-lead")
+    east.run("peer", "add", "audit", "--prefix", "pay:")
+    assert promote_and_meet(east, audit) == "deposed"
+
+
+def test_a_peer_that_gets_every_key_after_all_may_take_over(sites):
+    east, audit = sites
+    assert "only to receive" in east.run("peer", "add", "audit", "--prefix", "pay:").stdout
+    assert "may now succeed" in east.run("peer", "set", "audit", "--all-keys").stdout
+    audit.run("rejoin", "--from", "east", "--export", audit.dir / "none.jsonl", "--reseed")
+    east.wait_mirrored("audit")
+    wait_until(lambda: east.run("switchover", "--to", "audit", expect=None).returncode == 0)
+    assert audit.client().call("GET", "card:1") == b"4111"
+
+
+def test_a_receiver_stays_one_and_cannot_ship_back_until_it_is_named(sites):
+    east, audit = sites
+    trust(east, audit, "--receive-only")
+    east.run("peer", "add", "audit")
+    assert "only to receive" in trust(east, audit)
+    assert "only to receive" in east.run("switchover", "--to", "audit", expect=1).stderr
+    assert east.status()["role"] == "primary"
+    trust(east, audit, "--may-lead")
+    wait_until(lambda: east.run("switchover", "--to", "audit", expect=None).returncode == 0)
+    audit.wait_mirrored("east")

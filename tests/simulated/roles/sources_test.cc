@@ -1,0 +1,91 @@
+// Of a standby's several sources, the primary comes first.
+
+#include <gtest/gtest.h>
+
+#include "mirror/messages.h"
+#include "testkit/simulator/crowd.h"
+#include "testkit/simulator/scenario.h"
+
+namespace harbor::simulate {
+namespace {
+
+// "far" gets its first copy from "dr", and is then added to the primary too.
+class TwoSources : public testing::Test {
+ protected:
+  TwoSources() {
+    primary_.ChangeSettings([&](Settings& own) { own.peers.push_back(primary_.PeerFor("far")); });
+    scenario_.RunFor(3s);
+  }
+
+  void Remove(Site& site, const std::string& name) {
+    site.ChangeSettings([&](Settings& own) {
+      std::erase_if(own.peers, [&](const Peer& peer) { return peer.name == name; });
+    });
+    scenario_.RunFor(3s);
+  }
+
+  // Afterwards no data from the primary arrives.
+  void ReseedFar() {
+    scenario_.intercept = [](const Scenario::Message& message) {
+      const bool is_data = IsOfBatch(message) || message.method == SeedRows::kMethod;
+      return Scenario::Fate{.lost = is_data && message.from.site == "primary" &&
+                                    message.to.site == "far"};
+    };
+    ASSERT_TRUE(crowd_.Run(crowd_.Rejoin(far_, primary_, /*reseed=*/true)).ok());
+  }
+
+  Scenario scenario_{MakePlan(Topology::kChain, {1, 2})};
+  Site& primary_ = scenario_.primary();
+  Site& far_ = scenario_.site("far");
+  Crowd crowd_{scenario_};
+};
+
+TEST_F(TwoSources, AStaleStandbyDoesNotFillAReseedEvenIfThePrimaryIsSilent) {
+  Remove(primary_, "dr");
+  ReseedFar();
+  scenario_.RunFor(20s);
+  EXPECT_EQ(scenario_.Status(far_).last, 0);
+  scenario_.world().fabric().Cut("primary", "far");
+  scenario_.world().fabric().Cut("primary", "dr");
+  scenario_.RunFor(1min);
+  EXPECT_EQ(scenario_.Status(far_).last, 0);
+  EXPECT_FALSE(crowd_.Run(crowd_.Promote(far_, /*force=*/false)).ok());
+  scenario_.intercept = nullptr;
+  crowd_.Finish();
+}
+
+TEST_F(TwoSources, AStandbyFillsAReseedThatThePrimaryHasLeftToIt) {
+  ReseedFar();
+  Remove(primary_, "far");
+  const Position last = scenario_.Status(primary_).last;
+  scenario_.Await("the copy", [&] { return scenario_.Status(far_).last >= last; });
+  EXPECT_EQ(scenario_.Status(far_).source, "dr");
+}
+
+TEST_F(TwoSources, APromotedStandbyFillsAReseed) {
+  ReseedFar();
+  ASSERT_TRUE(crowd_.Run(crowd_.Promote(scenario_.dr(), /*force=*/true)).ok());
+  const Position last = scenario_.Status(scenario_.dr()).last;
+  scenario_.Await("the copy", [&] { return scenario_.Status(far_).last >= last; });
+}
+
+TEST_F(TwoSources, APromotionKeepsTheLogForThePrimaryThoughOnlyTheStandbyShippedOfLate) {
+  scenario_.world().fabric().Cut("primary", "far");
+  scenario_.RunFor(1min);
+  scenario_.world().fabric().Cut("primary", "dr");
+  ASSERT_TRUE(crowd_.Run(crowd_.Promote(far_, /*force=*/false)).ok());
+  const Settings promoted = far_.view().settings;
+  EXPECT_NE(promoted.FindPeer("primary"), nullptr);
+  EXPECT_EQ(promoted.FindPeer("dr"), nullptr);
+  crowd_.Finish();
+}
+
+TEST_F(TwoSources, TheSourceThatIsShownIsOneThatShips) {
+  EXPECT_EQ(scenario_.Status(far_).source, "primary");
+  Remove(primary_, "far");
+  scenario_.RunFor(20s);
+  EXPECT_EQ(scenario_.Status(far_).source, "dr");
+}
+
+}  // namespace
+}  // namespace harbor::simulate
