@@ -12,8 +12,9 @@ It takes the same steps as `branch drop`, and also finishes a `drop` that was ki
 
 **Wrong guesses** Stopping the branch a whole reserve sooner, which stays, only shortened the stall to 18 s.
 Dropping any branch as soon as disks were tight dropped an empty one for nothing, and its changes of settings made one write wait 1.1 s on the test's tiny disks. So branches that hold almost nothing now stay until the disks are full.
+The first version also dropped branches for a disk that was full for one second, and below full width, where their room helps nobody.
 
 **Test** `Branches.OneThatIsWrittenUntilItIsFullDoesNotStallTheMirror`, `Branches.OneThatIsKeptTooLongGoesAfterHistoryAndBeforeTheDisksAreFull`, `Branches.AllGoOnceTheDisksAreFullThoughTheNodeThatDropsThemDies` and `GivingWay.FollowsTheTable`.
 `testkit/model/branches.pml` has the node beside the commands.
 
-**Cost** A drill can lose its branch, even to another program that fills the disks for a moment. A drop must commit a few small records, so it cannot finish on devices with no free byte, or below full width.
+**Cost** A drill can lose its branch, even to another program that fills the disks. If they fill at a stroke, the mirror waits 3 s before the drop begins. A drop must commit a few small records, so it cannot finish on devices with no free byte, or below full width.

@@ -4,6 +4,7 @@
 
 #include "cluster/members/etcd_memory.h"
 #include "cluster/members/giving_way.h"
+#include "cluster/members/placement.h"
 #include "core/runtime/for_each.h"
 #include "log/owner/branch_messages.h"
 #include "mirror/own_settings.h"
@@ -19,6 +20,8 @@ using Stage = Branch::Stage;
 constexpr Duration kAskAgainInterval = 1s;
 // For one branch's space to be freed, and for that to be known, before the next goes.
 constexpr Duration kFreeingTime = 5s;
+// One refused write makes a disk seem full for a second. And in this time trims may free enough.
+constexpr Duration kFullForSure = 3s;
 constexpr size_t kLogsAtOnce = 128;
 // Branches are small if they hold less than this part of the disks' reserves.
 constexpr uint64_t kSmallDivisor = 8;
@@ -58,7 +61,10 @@ class Shedder final : public BranchDropper {
 
   // Yields whether one was due.
   Task<bool> DropNext() {
+    if (!HasRoom(cluster_)) co_await Sleep(kFullForSure);
     if (!co_await AnyParentWrites()) co_return false;
+    // Throws if too few nodes are up for any room to help.
+    PlaceNearSelf(cluster_);
     const std::optional<Branch> branch = NextToGo(cluster_.view(), co_await LearnFacts());
     if (!branch) co_return false;
     if (branch->stage != Stage::kClosing) {
@@ -157,7 +163,7 @@ class Shedder final : public BranchDropper {
     co_return std::ranges::all_of(answers, [](auto& spent) { return spent.ok() && *spent; });
   }
 
-  // Otherwise etcd may be from a backup, or too few nodes are up for a drop to free anything.
+  // Otherwise etcd may be from a backup.
   Task<bool> AnyParentWrites() {
     for (uint32_t log = 0; log < settings().logs; ++log) {
       auto parent = co_await Try(CallOwner(DescribeLog{LogId{log}}));

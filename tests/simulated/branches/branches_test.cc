@@ -461,6 +461,48 @@ TEST(Branches, AllGoOnceTheDisksAreFullThoughTheNodeThatDropsThemDies) {
   drill.End();
 }
 
+// Yields how to undo that.
+std::function<void()> FillDisk(Drill& drill, Node& node) {
+  sim::Drive& drive = node.machine.drive();
+  const uint64_t full = drive.UsedBytes() + drill.plan().options.blocks.disk_reserve / 2;
+  return [&drive, before = std::exchange(drive.capacity, full)] { drive.capacity = before; };
+}
+
+Plan WithNoSpareNode() {
+  Plan plan = WithSmallTables();
+  plan.sites[1].nodes = plan.sites[1].code.width();
+  return plan;
+}
+
+TEST(Branches, OutlastADiskThatIsFullForAMoment) {
+  Drill drill(WithNoSpareNode());
+  const LogId log = drill.Create();
+  const auto free_it = FillDisk(drill, drill.dr().nodes().front());
+  drill.Await("a full site", [&] { return !HasRoom(drill.dr().view()); });
+  free_it();
+  drill.RunFor(10s);
+  ASSERT_NE(FindOpen(drill.dr().view()), nullptr);
+  drill.Use(log);
+  drill.End();
+}
+
+TEST(Branches, StayWhileTooFewNodesAreUpForTheirRoomToHelp) {
+  Drill drill(WithNoSpareNode());
+  const LogId log = drill.Create();
+  Node& owner = drill.Owner(drill.dr());
+  Nodes others = AllOf(drill.dr());
+  std::erase(others, &owner);
+  others.back()->machine.LosePower();
+  const auto free_it = FillDisk(drill, owner);
+  drill.RunFor(20s);
+  free_it();
+  drill.RunFor(3s);
+  drill.dr().BootStopped();
+  ASSERT_NE(FindOpen(drill.dr().view()), nullptr);
+  drill.Use(log);
+  drill.End();
+}
+
 TEST(Branches, LostDataOfOneStopsNeitherTheMirrorNorTheDrop) {
   Drill drill;
   const LogId log = drill.Create();
