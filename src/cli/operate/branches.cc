@@ -142,9 +142,6 @@ Task<> AwaitOpen(Site& site, const Branch& branch, const Settings& opened) {
 
 Task<> AwaitClosed(Site& site, const Branch& branch, const Settings& closing) {
   if (closing.branches.HasEnded(branch.number)) co_return;
-  if (closing.branches.Numbered(branch.number) == nullptr) {
-    Fail(Fault::kUnavailable, "etcd has lost the branch; run 'harbor recover', and then this");
-  }
   CommandsDropper dropper(site);
   co_await FinishDrop(dropper, branch, closing.version);
   if (!site.settings().branches.HasEnded(branch.number)) {
@@ -194,9 +191,15 @@ Task<> OpenBranch(Site& site, Branch branch) {
 Task<> DropBranch(Site& site, Branch branch) {
   const ChangeWords words{"the end of branch " + branch.name,
                           "It cannot be undone, and the nodes finish it once they can"};
-  co_await RecordAndAwait(
-      site, words, [&](Settings& settings) { BeginDrop(settings.branches, branch.number); },
-      [&](const Settings& closing) { return AwaitClosed(site, branch, closing); });
+  const auto close = [&](Settings& settings) {
+    if (branch.number >= settings.branches.next_number) {
+      Fail(Fault::kUnavailable, "etcd has lost the branch; run 'harbor recover', and then this");
+    }
+    BeginDrop(settings.branches, branch.number);
+  };
+  co_await RecordAndAwait(site, words, close, [&](const Settings& closing) {
+    return AwaitClosed(site, branch, closing);
+  });
 }
 
 Task<std::vector<LogStatus>> LogsOfBranch(Site& site, Branch branch) {
