@@ -61,7 +61,8 @@ Notes::Notes(const std::filesystem::path& folder) {
   if (source_.has_met_evictions) source_.evicted_by_run_id.clear();
 }
 
-Notes::~Notes() = default;
+// Otherwise each Peek would have to read the whole write-ahead log.
+Notes::~Notes() { db_->Flush({}).PermitUncheckedError(); }
 
 void Notes::Absorb(const std::filesystem::path& folder) {
   {

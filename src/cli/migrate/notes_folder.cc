@@ -92,6 +92,10 @@ std::unique_ptr<Notes> OpenNotes(const NotesPlace& place, Source& source, Target
   std::vector<fs::path> ours;
   std::optional<Folder> suspect;
   for (const Folder& folder : ListFolders(place, target)) {
+    if (folder.address == place.address) {
+      ours.push_back(folder.path);
+      continue;
+    }
     const Notes::Summary summary = Notes::Peek(folder.path);
     const bool is_of_a_member = HasServerAt(source, folder.address);
     // 0.4.0 noted only the address, which may be another source's by the time that a move is over.
@@ -99,7 +103,7 @@ std::unique_ptr<Notes> OpenNotes(const NotesPlace& place, Source& source, Target
         summary.lineage.names.empty() && !summary.has_finished && is_of_a_member;
     // Two sites of a Harbor show no id that they share.
     const bool may_be_its_peer = source.is_harbor() && summary.lineage.histories.empty();
-    if (folder.address == place.address || lineage.Continues(summary.lineage) || is_ours_from_0_4) {
+    if (lineage.Continues(summary.lineage) || is_ours_from_0_4) {
       ours.push_back(folder.path);
     } else if (!suspect && (!summary.has_finished || is_of_a_member || may_be_its_peer)) {
       suspect = folder;
