@@ -60,6 +60,7 @@ def test_takeover_rule_holds(defines):
         (f"{TRAILERS} ACK_EARLY", "nothing_dropped"),
         (f"{TRAILERS} TRAILER_UNUSED", "not_stuck"),
         (f"{READS_ONLY} TELL_EARLY", "still_decodes"),
+        (f"{READS_ONLY} TELL_LATE", "shows_confirmed"),
         (f"{READS_ONLY} DEMAND_WITHHELD", "not_stuck"),
     ],
 )

@@ -17,6 +17,7 @@ namespace harbor {
 namespace {
 
 constexpr ClusterId kAnyCluster{};
+constexpr int kMostAttempts = 5;
 constexpr size_t kLogsAtOnce = 16;
 constexpr size_t kPointersAtOnce = 1024;  // Each has at most 2 KiB.
 
@@ -295,47 +296,8 @@ Task<MetaStore::Revision> CommitOrFail(MetaStore& meta, MetaStore::Transaction t
   co_return outcome.revision;
 }
 
-}  // namespace
-
-Task<> ReplaceContents(MetaStore& meta, const View& before, Settings settings,
-                       std::vector<Member> nodes, std::vector<Bytes> pointers) {
-  const std::pair unchanged(SettingsKey(), before.RevisionOf(SettingsKey()));
-  MetaStore::Transaction last{.expect = {unchanged}};
-  std::vector<LogId> logs = LogsAndPossibleStreams(settings.logs);
-  const std::vector<LogId> of_branches = settings.branches.Logs(settings.logs);
-  logs.resize(pointers.size() - of_branches.size());
-  std::ranges::copy(of_branches, std::back_inserter(logs));
-  for (size_t i = 0; i < logs.size(); ++i) {
-    // Pointers beyond what one transaction holds go ahead, and count only if the last one finds
-    // them untouched. No owner can use them sooner, since the nodes refuse all earlier epochs.
-    if (last.put.size() == kPointersAtOnce) {
-      const MetaStore::Revision revision = co_await CommitOrFail(meta, {{unchanged}, last.put});
-      for (const auto& [key, pointer] : std::exchange(last.put, {})) {
-        last.expect.emplace_back(key, revision);
-      }
-    }
-    last.put.emplace_back(PointerKey(logs[i]), std::move(pointers[i]));
-  }
-
-  const Owner nobody{.epoch = Epoch{uint64_t{settings.generation} << kGenerationShift}};
-  for (const LogId log : logs) {
-    last.put.emplace_back(OwnerKey(log), PackMeta(nobody));
-  }
-  // Live nodes mark themselves up. The others must be members too, so that repair replaces them.
-  for (Member& node : nodes) {
-    node.up = false;
-    node.since_ms = WallNow();
-    last.put.emplace_back(MemberKey(node.name), PackMeta(node));
-  }
-  last.put.emplace_back(SettingsKey(), PackMeta(settings));
-  last.put.emplace_back(LineageKey(settings), "");
-  // Shuts out the nodes that still believe in what is being replaced.
-  last.put.emplace_back(LineageKey(before.settings), "");
-  co_await CommitOrFail(meta, std::move(last));
-}
-
-Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, bool force) {
-  const auto [before, damaged] = co_await SalvageView(site.meta());
+Task<Recovery> RecoverOnce(Site& site, const View& before, bool damaged, Settings initial,
+                           std::vector<Member> nodes, bool force) {
   std::vector<Member> live = nodes;
   std::vector<Member> missing;
   auto identities = co_await site.CallEach(live, GetIdentity{}, kAnyCluster);
@@ -349,7 +311,9 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
   RequireSameMachines(roster.members, nodes);
   AddUnlisted(nodes, roster, /*evicted=*/false);
   // They may know of still more.
-  if (nodes.size() > identities.size()) co_return co_await Recover(site, initial, nodes, force);
+  if (nodes.size() > identities.size()) {
+    co_return co_await RecoverOnce(site, before, damaged, initial, nodes, force);
+  }
   uint32_t generation = 0;
   std::vector<Member> emptied;
   for (auto& identity : identities) {
@@ -420,6 +384,61 @@ Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, 
     recovery.nodes_missing.push_back(node.name);
   }
   co_return recovery;
+}
+
+}  // namespace
+
+Task<> ReplaceContents(MetaStore& meta, const View& before, Settings settings,
+                       std::vector<Member> nodes, std::vector<Bytes> pointers) {
+  const std::pair unchanged(SettingsKey(), before.RevisionOf(SettingsKey()));
+  MetaStore::Transaction last{.expect = {unchanged}};
+  std::vector<LogId> logs = LogsAndPossibleStreams(settings.logs);
+  const std::vector<LogId> of_branches = settings.branches.Logs(settings.logs);
+  logs.resize(pointers.size() - of_branches.size());
+  std::ranges::copy(of_branches, std::back_inserter(logs));
+  for (size_t i = 0; i < logs.size(); ++i) {
+    // Pointers beyond what one transaction holds go ahead, and count only if the last one finds
+    // them untouched. No owner can use them sooner, since the nodes refuse all earlier epochs.
+    if (last.put.size() == kPointersAtOnce) {
+      const MetaStore::Revision revision = co_await CommitOrFail(meta, {{unchanged}, last.put});
+      for (const auto& [key, pointer] : std::exchange(last.put, {})) {
+        last.expect.emplace_back(key, revision);
+      }
+    }
+    last.put.emplace_back(PointerKey(logs[i]), std::move(pointers[i]));
+  }
+
+  const Owner nobody{.epoch = Epoch{uint64_t{settings.generation} << kGenerationShift}};
+  for (const LogId log : logs) {
+    last.put.emplace_back(OwnerKey(log), PackMeta(nobody));
+  }
+  // Live nodes mark themselves up. The others must be members too, so that repair replaces them.
+  for (Member& node : nodes) {
+    node.up = false;
+    node.since_ms = WallNow();
+    last.put.emplace_back(MemberKey(node.name), PackMeta(node));
+  }
+  last.put.emplace_back(SettingsKey(), PackMeta(settings));
+  last.put.emplace_back(LineageKey(settings), "");
+  // Shuts out the nodes that still believe in what is being replaced.
+  last.put.emplace_back(LineageKey(before.settings), "");
+  co_await CommitOrFail(meta, std::move(last));
+}
+
+// A command that loses to another may have raised the nodes' generation above the winner's. If it
+// gave up then, they would refuse every owner.
+Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, bool force) {
+  for (int attempt = 1;; ++attempt) {
+    const auto [before, damaged] = co_await SalvageView(site.meta());
+    auto recovery = co_await Try(RecoverOnce(site, before, damaged, initial, nodes, force));
+    if (recovery.ok() || attempt == kMostAttempts) co_return *recovery;
+    auto salvaged = co_await Try(SalvageView(site.meta()));
+    if (!salvaged.ok()) co_return *recovery;
+    const auto& [after, is_damaged] = *salvaged;
+    if (after.RevisionOf(SettingsKey()) == before.RevisionOf(SettingsKey())) co_return *recovery;
+    // The contents that were to be replaced are gone.
+    if (LineageKey(after.settings) != LineageKey(before.settings)) force = false;
+  }
 }
 
 }  // namespace harbor

@@ -1,0 +1,40 @@
+// Two operators run `recover` at once.
+
+#include "cli/operate/recover.h"
+#include "testkit/simulator/command.h"
+#include "testkit/simulator/lost_etcd_fixture.h"
+
+namespace harbor::simulate {
+namespace {
+
+Task<> RunRecover(Site& site, std::vector<Member> nodes, bool force, Command& command) {
+  const Settings initial{.name = site.name(), .code = site.plan().code, .logs = 1};
+  co_await Recover(command.Open(site), initial, std::move(nodes), force);
+}
+
+class OverlappingRecovers : public LostEtcdTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Forced, OverlappingRecovers, testing::Bool());
+
+TEST_P(OverlappingRecovers, LeaveTheSiteServingHoweverTheyTakeTurns) {
+  const bool force = GetParam();
+  Start(QuietSite({1, 2}, 4));
+  scenario_->Write();
+  const auto verb = std::bind_front(RunRecover, std::ref(*site_), ListedNodes(*site_), force);
+  for (int round = 0; round < 20; ++round) {
+    const Position last = scenario_->Write(3);
+    if (!force) site_->etcd().Wipe();
+    scenario_->RunFor(3s);
+    std::array commands{Command(verb, 1), Command(verb, 1)};
+    while (!std::ranges::all_of(commands, &Command::ended)) {
+      Command& one = commands[scenario_->rng().Below(2)];
+      one.Resume(scenario_->rng().Between(1, 30));
+      ASSERT_TRUE(scenario_->RunUntil([&] { return one.suspended() || one.ended(); }, 60s));
+    }
+    EXPECT_TRUE(commands[0].outcome().ok() || commands[1].outcome().ok());
+    EXPECT_GE(scenario_->ReadAll(*site_), last);
+  }
+  scenario_->Finish();
+}
+
+}  // namespace
+}  // namespace harbor::simulate
