@@ -55,7 +55,7 @@ PartPage PartsOf(Transaction& data, const ReadKeyParts& request) {
   size_t bytes = 0;
   ForEachKey(data, request.keys, [&](const Bytes& key) {
     HeldPart& held = page.parts.emplace_back(HeldPart{ReadPart(data, key, page.next)});
-    if (held.part.expires_ms != 0) held.deadline = data.Get(key).deadline;
+    if (held.part.expires_ms != 0 || !held.part.last) held.deadline = data.Get(key).deadline;
     bytes += held.part.bytes();
     return held.part.last && bytes < KeyPart::kFullBytes;
   });

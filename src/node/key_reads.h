@@ -8,7 +8,7 @@
 namespace harbor {
 
 // A part's own expiry is a date. The deadline means the same in every copy of the log, whatever
-// their clocks show.
+// their clocks show. Every part has it, so that no part of a key outlives it.
 struct HeldPart {
   KeyPart part;
   Deadline deadline;

@@ -52,7 +52,7 @@ def test_the_checklist_for_disaster_day_works_as_written(start_pair, tmp_path):
         pair.assert_holds(cluster, {"confirmed": b"1", "stranded": b"1", "both": b"new"})
 
 
-@pytest.mark.parametrize("form", ["entries", "rows"])
+@pytest.mark.parametrize("form", ["entries", "rows", "both"])
 def test_random_lost_writes_of_every_type_are_replayed_once(start_pair, tmp_path, form):
     pair = start_pair(dr=14, link_rtt_ms=2, settings={"primary:log.retention": "0"})
     groups, export = [RandomKeys(seed) for seed in range(12)], tmp_path / "lost.jsonl"
@@ -75,9 +75,11 @@ def test_random_lost_writes_of_every_type_are_replayed_once(start_pair, tmp_path
     pair.wait_mirrored()
     pair.link("--cut")
     lost = write_and_read("primary", 600)
-    if form == "rows":
+    if form != "entries":
         pair.run("primary", "peer", "remove", "dr")
         pair.run("primary", "checkpoint")
+    if form == "both":
+        lost = write_and_read("primary", 100)
     pair.run("dr", "promote", "--yes", "--force")
     pair.link("--heal")
     pair.run("primary", "rejoin", "--from", "dr", "--export", export, "--reseed")
@@ -87,10 +89,48 @@ def test_random_lost_writes_of_every_type_are_replayed_once(start_pair, tmp_path
     assert replay("--yes") == (0, writes - len(left_out), 0)
     assert write_and_read("dr", 0) == lost | {key: mirrored[key] for key in left_out}
     assert replay("--yes") == (0, 0, writes - len(left_out))
-    # Rows cannot make a stream into a key of another type, or give it ids that it has used.
-    assert len(left_out) <= (0 if form == "entries" else 2)
-    assert all("}x" in key and reason == "unfit" for key, reason in left_out.items())
+    assert not left_out
     pair.run("dr", "verify", "--peer", "primary")
+
+
+def test_a_transaction_that_only_rows_tell_of_is_left_out_whole(start_pair, tmp_path):
+    pair = start_pair(dr=14, link_rtt_ms=2, settings={"primary:log.retention": "0"})
+    old, new, export = pair.client("primary"), pair.client("dr"), tmp_path / "lost.jsonl"
+    old.call("MSET", "{bank}alice", 100, "{bank}bob", 100)
+    pair.wait_mirrored()
+    pair.link("--cut")
+    old.pipeline([("MSET", "{bank}alice", 70, "{bank}bob", 130), ("SET", "other", 1)])
+    pair.run("primary", "peer", "remove", "dr")
+    pair.run("primary", "checkpoint")
+    pair.run("dr", "promote", "--yes", "--force")
+    new.call("DECR", "{bank}alice")
+    pair.link("--heal")
+    pair.run("primary", "rejoin", "--from", "dr", "--export", export, "--reseed")
+    as_of_0_4_0 = export.read_text().replace(',"trimmed":true', "")
+    for text in (export.read_text(), as_of_0_4_0):
+        export.write_text(text)
+        pair.run("dr", "replay", export, "--yes")
+        pair.assert_holds("dr", {"{bank}alice": b"99", "{bank}bob": b"100", "other": b"1"})
+
+
+def test_a_lowered_id_and_the_largest_count_of_deliveries_are_replayed(start_pair, tmp_path):
+    pair, export = start_pair(dr=14, link_rtt_ms=2), tmp_path / "lost.jsonl"
+    old, new, most = pair.client("primary"), pair.client("dr"), 2**63 - 1
+    old.call("XADD", "jobs", "MAXLEN", 0, "9-0", "n", 1)
+    pair.wait_mirrored()
+    pair.link("--cut")
+    old.pipeline([("MULTI",), ("XSETID", "jobs", "1-0"), ("XADD", "jobs", "2-0", "n", 2), ("EXEC",),
+                  ("XGROUP", "CREATE", "jobs", "g", "$"),
+                  ("XCLAIM", "jobs", "g", "c", 0, "2-0", "FORCE", "RETRYCOUNT", most),
+                  ("XCLAIM", "jobs", "g", "d", 0, "2-0")], key="jobs")
+    assert old.call("XPENDING", "jobs", "g", "-", "+", 1)[0][3] == most
+    pair.run("dr", "promote", "--yes", "--force")
+    pair.link("--heal")
+    pair.run("primary", "rejoin", "--from", "dr", "--export", export)
+    export.write_text(export.read_text().replace(str(most), str(most + 1)))  # As 0.4.0 wrote it.
+    pair.run("dr", "replay", export, "--yes")
+    assert new.call("XRANGE", "jobs", "-", "+") == [[b"2-0", [b"n", b"2"]]]
+    assert new.call("XPENDING", "jobs", "g", "-", "+", 1)[0][1::2] == [b"d", most]
 
 
 def test_replays_harm_no_key_and_know_only_their_own_writes(start_pair, tmp_path):

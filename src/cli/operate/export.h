@@ -31,6 +31,8 @@ class Export {
   // The log's writer has trimmed the entries from `first` to `last`. Its rows stand for them, and
   // one that another cluster exported may have been undone by the rest.
   virtual void NoteTrimmed(LogId /*log*/, Position /*first*/, Position /*last*/) {}
+  // The log's entries do not tell all of its lost writes, so its rows will be compared.
+  virtual void NoteIncomplete(LogId /*log*/) {}
   // Kept with the log's entries and certain rows, since nothing else tells it once the log has been
   // dropped.
   virtual void NoteFork(LogId /*log*/, Fork /*fork*/) {}

@@ -49,7 +49,9 @@ Task<std::string> TryExportingRows(Site& site, LogId log, Applied end, std::vect
 Task<> ExportAmendedRows(Site& site, LogId log, Applied end, std::vector<Bytes> row_keys,
                          std::set<Bytes> certain, Export& out) {
   // An unfinished seed's rows are of no one position.
-  if (!(co_await site.CallOwner(DescribeLog{log})).whole) co_return;
+  const LogDescription own = co_await site.CallOwner(DescribeLog{log});
+  if (!own.whole) co_return;
+  out.NoteTerms(log, own.history);
   for (Instant give_up = Now() + Site::kPatience;; co_await Sleep(kRetryPause)) {
     const size_t before = row_keys.size();
     const std::string problem = co_await TryExportingRows(site, log, end, row_keys, certain, out);

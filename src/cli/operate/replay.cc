@@ -9,6 +9,7 @@
 #include "cli/operate/change_feed.h"
 #include "cli/operate/lost_deadlines.h"
 #include "cli/operate/row_export.h"
+#include "cli/operate/slot_writes.h"
 #include "core/base/checksum.h"
 #include "core/base/slots.h"
 #include "core/base/varint.h"
@@ -241,19 +242,51 @@ class LogReplay {
   std::optional<ChangeFeed> feed_;
 };
 
+// Stands in for a trimmed log.
+class JoinedLog {
+ public:
+  explicit JoinedLog(LostLog& original) : original_(original), log_{original.id, original.fork} {
+    for (SlotWrite& write : JoinBySlot(original.writes)) {
+      log_.writes.push_back(std::move(write.whole));
+      parts_.push_back(std::move(write.parts));
+    }
+  }
+
+  LostLog& log() { return log_; }
+
+  void PassOnFates() {
+    for (size_t i = 0; i < parts_.size(); ++i) {
+      const auto is_withheld = [this](size_t part) { return original_.writes[part].is_withheld(); };
+      const bool is_blocked = std::ranges::any_of(parts_[i], is_withheld);
+      for (const size_t part : parts_[i]) {
+        Fate& fate = original_.writes[part].fate;
+        if (fate == Fate::kPlanned && is_blocked) fate = Fate::kBlocked;
+        if (fate == Fate::kPlanned || log_.writes[i].is_there()) fate = log_.writes[i].fate;
+      }
+    }
+  }
+
+ private:
+  LostLog& original_;
+  LostLog log_;
+  std::vector<std::vector<size_t>> parts_;  // By write.
+};
+
 }  // namespace
 
 Task<> Replay(Site& primary, std::span<LostLog> logs, std::function<bool()> proceed,
               std::function<void(uint64_t)> progress) {
   co_await RequirePrimary(primary);
+  std::deque<JoinedLog> joined;
   std::deque<LogReplay> replays;
   for (LostLog& log : logs) {
-    replays.emplace_back(primary, log);
+    replays.emplace_back(primary, log.is_trimmed ? joined.emplace_back(log).log() : log);
   }
   const auto plan = [&](size_t i) { return replays[i].Plan(); };
   for (Result<>& planned : co_await ForEach<void>(logs.size(), Site::kParallel, plan)) {
     *planned;
   }
+  std::ranges::for_each(joined, &JoinedLog::PassOnFates);
   if (!proceed()) co_return;
   uint64_t applied = 0;
   const auto count = [&](uint64_t more) { progress(applied += more); };
@@ -261,6 +294,7 @@ Task<> Replay(Site& primary, std::span<LostLog> logs, std::function<bool()> proc
   for (Result<>& done : co_await ForEach<void>(logs.size(), Site::kParallel, apply)) {
     *done;
   }
+  std::ranges::for_each(joined, &JoinedLog::PassOnFates);
 }
 
 }  // namespace harbor

@@ -46,6 +46,7 @@ struct LostLog {
   LogId id{};
   std::optional<LogPoint> fork;
   std::vector<LostWrite> writes;  // Entries in order, and then rows.
+  bool is_trimmed = false;        // Its entries are not all of its lost writes. See JoinBySlot.
 };
 
 // Gives a fate to each write that is not to be made, and writes nothing. Then, if `proceed` says

@@ -219,6 +219,7 @@ Task<> ReviewExport(Site& primary, LogId log, Export& out) {
 
 Task<uint64_t> ExportDifferingRows(RoleChange& change, Site& primary, ForkedLog log, Export& out) {
   if (log.EntriesTellAll()) co_return 0;
+  out.NoteIncomplete(log.id);
   out.NoteTerms(log.id, log.ours.history);
   const Filter& filter = log.ours.origin.filter;
   RowCursor ours(change.site(), {log.id, filter, ListRows::Detail::kValues}, log.fork,

@@ -41,6 +41,18 @@ nlohmann::ordered_json LineOf(LogId log, Position position, const Entry& entry,
   return line;
 }
 
+// A row is dated by the last term before any outage that came after both the fork and its
+// deadline's write. The primary that lacks the row never had that outage.
+History TermsFor(Deadline deadline, const History& terms, Position fork, Position end) {
+  const Term* term = terms.At(end);
+  while (term != nullptr && !deadline.never() && term->gaps.count() > deadline.gaps &&
+         term->gaps.count() > terms.TimesAt(fork).gaps.count() &&
+         terms.At(term->first - 1) != nullptr) {
+    term = terms.At(term->first - 1);
+  }
+  return term != nullptr ? History{{*term}} : History();
+}
+
 Bytes KeyOf(const nlohmann::ordered_json& effect) {
   if (effect.contains("key")) return effect.at("key").get<Bytes>();
   return FromBase64(effect.at("key_base64").get<std::string>()).value_or("");
@@ -199,6 +211,7 @@ void ExportFile::Add(LogId log, Position position, const Entry& entry) {
   }
   if (copies_.contains(log)) line["certain"] = false;
   if (forks_.contains(log)) line["fork"] = TextOf(forks_.at(log));
+  if (incomplete_.contains(log)) line["trimmed"] = true;
   Write(line);
 }
 
@@ -212,7 +225,9 @@ void ExportFile::NoteTrimmed(LogId log, Position first, Position last) {
 void ExportFile::AddRow(LogId log, Applied end, const Effect& effect, bool certain) {
   Bytes effects;
   AppendEffect(effects, effect);
-  nlohmann::ordered_json line = LineOf(log, end.position, {end.time_ms, effects}, terms_[log]);
+  const Position fork = forks_.contains(log) ? forks_.at(log).position : end.position;
+  const History terms = TermsFor(effect.deadline, terms_[log], fork, end.position);
+  nlohmann::ordered_json line = LineOf(log, end.position, {end.time_ms, effects}, terms);
   line["row"] = true;
   if (certain && copies_.contains(log)) {
     // That is no reason to doubt the same row from the log's writer.
@@ -221,6 +236,7 @@ void ExportFile::AddRow(LogId log, Applied end, const Effect& effect, bool certa
   }
   line["certain"] = certain;
   if (certain && forks_.contains(log)) line["fork"] = TextOf(forks_.at(log));
+  if (incomplete_.contains(log)) line["trimmed"] = true;
   Write(line);
 }
 

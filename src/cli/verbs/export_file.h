@@ -27,6 +27,7 @@ class ExportFile final : public Export {
   void AddRow(LogId log, Applied end, const Effect& effect, bool certain) override;
   void NoteTerms(LogId log, const History& history) override { terms_[log] = history; }
   void NoteCopy(LogId log) override { copies_.insert(log); }
+  void NoteIncomplete(LogId log) override { incomplete_.insert(log); }
   void NoteTrimmed(LogId log, Position first, Position last) override;
   void NoteFork(LogId log, Fork fork) override { forks_[log] = fork; }
   std::map<Fork, std::set<Bytes>> EarlierKeys(LogId log) override;
@@ -77,6 +78,7 @@ class ExportFile final : public Export {
   std::map<LogId, Fork> forks_;
   std::map<LogId, History> terms_;
   std::set<LogId> copies_;
+  std::set<LogId> incomplete_;
   std::set<Digest> earlier_effects_;    // Of earlier runs' entries, each with its entry's place.
   std::set<Digest> copied_effects_;     // Those of them that are marked as not certain.
   std::set<Digest> confirmed_effects_;  // Those of these that their writer has now exported.

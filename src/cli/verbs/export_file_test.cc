@@ -39,6 +39,22 @@ TEST_F(Exporting, WritesJsonLinesThatOnlyTheOwnerMayRead) {
   EXPECT_EQ(std::filesystem::status(path_).permissions(), perms::owner_read | perms::owner_write);
 }
 
+TEST_F(Exporting, DatesARowByTheOutagesBeforeItsDeadlineWasSet) {
+  History terms{{{.first = 1, .id = TermId{1}}, {.first = 5, .id = TermId{2}, .date_lead_ms = 70}}};
+  terms.terms[1].gaps.Add({.at_ms = 8}, SpellId{1});
+  ExportFile file(path_);
+  file.NoteTerms(LogId{3}, terms);
+  file.NoteFork(LogId{3}, {2, TermId{1}});
+  for (const uint32_t gaps : {0, 1}) {
+    file.AddRow(LogId{3}, {6, 9},
+                {.kind = EffectKind::kPutString, .key = "k", .deadline = {500, gaps}}, true);
+  }
+  file.Sync();
+  const Bytes text = ReadWholeFile(path_);
+  EXPECT_NE(text.find(R"("expires_ms":500}],"dating":[0,0])"), Bytes::npos) << text;
+  EXPECT_NE(text.find(R"("expires_ms":570}],"dating":[-70,1])"), Bytes::npos) << text;
+}
+
 TEST_F(Exporting, AgainAfterACrashAtAnyByteGivesEachEntryOnce) {
   ExportThrough(2);
   const Bytes whole = ReadWholeFile(path_);

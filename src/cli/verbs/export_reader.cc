@@ -14,11 +14,31 @@ struct LinesOfLog {
   std::optional<Fork> fork;
   std::map<std::pair<WallMs, Position>, LostWrite> entries;
   std::map<Bytes, LostWrite> rows;  // By key.
+  bool is_marked_trimmed = false;
+
+  // 0.4.0 marked no line. But a log that is whole has rows only of what its entries amend.
+  bool IsTrimmed() const {
+    std::set<std::pair<BytesView, RowKind>> amended;
+    for (const auto& [place, entry] : entries) {
+      for (const ExportedEffect& effect : entry.effects) {
+        if (rows.contains(effect.key) && (IsPatch(effect.kind) || effect.IsHeader())) {
+          amended.emplace(effect.key, TraitsOf(effect.kind).row);
+        }
+      }
+    }
+    const auto is_amended = [&amended](const ExportedEffect& row) {
+      return amended.contains({row.key, TraitsOf(row.kind).row});
+    };
+    return is_marked_trimmed || std::ranges::any_of(rows, [&](const auto& of_key) {
+             return std::ranges::none_of(of_key.second.effects, is_amended);
+           });
+  }
 
   void Add(const Json& line, size_t number) {
     ExportedEffects effects = ParseEffects(line.at("effects"));
     if (effects.empty()) Fail(Fault::kInvalid, "it has no effects");
     const bool is_row = line.contains("row");
+    is_marked_trimmed |= line.contains("trimmed");
     const auto time_ms = line.at("time_ms").get<WallMs>();
     const auto position = line.at("position").get<Position>();
     if (time_ms < 0 || time_ms > INT64_MAX / 2) Fail(Fault::kInvalid, "its time_ms is bad");
@@ -68,7 +88,7 @@ std::vector<LostLog> ReadExport(const std::filesystem::path& path) {
   }
   std::vector<LostLog> logs;
   for (auto& [id, of_log] : lines) {
-    LostLog& log = logs.emplace_back(LostLog{id});
+    LostLog& log = logs.emplace_back(LostLog{.id = id, .is_trimmed = of_log.IsTrimmed()});
     if (of_log.fork) log.fork = {of_log.fork->position, of_log.fork->term};
     for (auto& [place, write] : of_log.entries) {
       log.writes.push_back(std::move(write));

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "core/base/base64.h"
+#include "log/collections/collection.h"
 
 namespace harbor {
 namespace {
@@ -91,7 +92,9 @@ void ParseValue(const Json& object, MemberKind member, ExportedEffect& effect) {
   } else if (member == MemberKind::kPending) {
     effect.consumer = BytesIn(object, "consumer", kMaxGroupNameBytes);
     effect.date_ms = IntegerIn(object, "delivered_ms", -kLargest);
-    effect.count = IntegerIn(object, "deliveries", 0, INT64_MAX);
+    // 0.4.0 let it grow past the largest.
+    if (!object.at("deliveries").is_number_unsigned()) FailAt("deliveries");
+    effect.count = std::min<uint64_t>(object.at("deliveries").get<uint64_t>(), INT64_MAX);
   } else if (member != MemberKind::kSetMember) {
     effect.value = BytesIn(object, "value", kMaxValueBytes);
   }
@@ -127,6 +130,15 @@ ExportedEffects ParseEffects(const Json& effects) try {
   return parsed;
 } catch (const Json::exception& error) {
   Fail(Fault::kInvalid, "{}", error.what());
+}
+
+KeyType OwnerOf(EffectKind kind) {
+  if (!TraitsOf(kind).Has(KindTraits::kField)) return KeyType::kNone;
+  KeyType type = KeyType::kHash;
+  while (std::ranges::count(MemberKindsOf(type), TraitsOf(kind).member) == 0) {
+    type = static_cast<KeyType>(Raw(type) + 1);
+  }
+  return type;
 }
 
 std::vector<Bytes> KeysOf(const ExportedEffects& effects) {

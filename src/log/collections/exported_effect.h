@@ -34,6 +34,9 @@ using ExportedEffects = std::vector<ExportedEffect>;
 // The reverse of what EntryToJson does for "effects". Throws kInvalid.
 ExportedEffects ParseEffects(const nlohmann::ordered_json& effects);
 
+// The type of key whose member an effect puts or deletes, or kNone.
+KeyType OwnerOf(EffectKind kind);
+
 // In order, and each once.
 std::vector<Bytes> KeysOf(const ExportedEffects& effects);
 

@@ -140,10 +140,10 @@ class StreamBuilder {
   }
 
   void SetSummary(const StreamSummary& summary) {
-    Require(summary.last >= std::max(stream_.state().last, summary.last_deleted) &&
-                summary.added >= stream_.size() && summary.added <= INT64_MAX,
+    Require(summary.last >= stream_.state().last && summary.added >= stream_.size(),
             "a stream's last id or count does not fit its messages");
-    stream_.SetHistory(summary.last, summary.added, summary.last_deleted);
+    // Redis 7.0 lets XSETID go below an id that was deleted.
+    stream_.SetHistory(summary.last, summary.added, std::min(summary.last_deleted, summary.last));
   }
 
   WallMs InLogTime(WallMs date_ms) const {

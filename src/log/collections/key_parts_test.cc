@@ -73,6 +73,19 @@ TEST(KeyParts, MalformedPartsAreRefused) {
   EXPECT_TRUE(refuses(kStream, [](KeyPart& part) { part.value = StreamSummary().Encode(); }));
 }
 
+TEST(KeyParts, AStreamsCountAndDeletedIdAreCutToWhatItCanHave) {
+  KeyPart part = SampleKey("k", KeyType::kStream, 3);
+  StreamSummary summary = StreamSummary::Decode(part.value);
+  summary.added = uint64_t{INT64_MAX} + 1;
+  summary.last_deleted = MessageId::Last();
+  part.value = summary.Encode();
+  KeysInMemory log;
+  log.Store(part);
+  const StreamSummary stored = StreamSummary::Decode(log.data.Get("k").summary);
+  EXPECT_EQ(stored.added, INT64_MAX);
+  EXPECT_EQ(stored.last_deleted, summary.last);
+}
+
 TEST(KeyDigest, OnlyAListsOrderCounts) {
   for (const KeyType type : {KeyType::kHash, KeyType::kList, KeyType::kSet, KeyType::kSortedSet}) {
     KeyPart part = SampleKey("k", type, 3);

@@ -45,6 +45,15 @@ void MessageStream::Add(MessageId id, std::span<const BytesView> words) {
   ++state_.added;
 }
 
+void MessageStream::PutBelowLast(MessageId id, BytesView message) {
+  HARBOR_CHECK(id <= state_.last);
+  if (!Find(id)) {
+    state_.first = size_++ == 0 ? id : std::min(state_.first, id);
+    ++state_.added;
+  }
+  Put(MemberKind::kMessage, id.Encode(), message);
+}
+
 bool MessageStream::Delete(MessageId id) {
   if (!Find(id)) return false;
   if (id == state_.first) {

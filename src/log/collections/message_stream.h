@@ -30,6 +30,8 @@ class MessageStream : public Collection {
 
   // `id` is above the last.
   void Add(MessageId id, std::span<const BytesView> words);
+  // For a write that is made again, if the last id was lower when it was first made.
+  void PutBelowLast(MessageId id, BytesView message);
   bool Delete(MessageId id);
   // Removes the first messages, at most `most` and all below `below`. Yields how many.
   uint64_t Trim(uint64_t most, std::optional<MessageId> below);

@@ -20,16 +20,6 @@ void Require(bool fits) {
   if (!fits) Fail(Fault::kRefused, "the write does not fit what its keys hold");
 }
 
-// The type of key whose member an effect puts or deletes, or kNone.
-KeyType OwnerOf(EffectKind kind) {
-  if (!TraitsOf(kind).Has(KindTraits::kField)) return KeyType::kNone;
-  KeyType type = KeyType::kHash;
-  while (std::ranges::count(MemberKindsOf(type), TraitsOf(kind).member) == 0) {
-    type = static_cast<KeyType>(Raw(type) + 1);
-  }
-  return type;
-}
-
 // A list whose elements are named by their places, as effects name them.
 class PlacedList : public Collection {
  public:
@@ -121,7 +111,8 @@ void Change(MessageStream& stream, const ExportedEffect& effect, Transaction& da
   } else if (effect.id > stream.state().last) {
     stream.Add(effect.id, DecodeMessage(effect.value));
   } else {
-    Require(stream.Find(effect.id) == effect.value);
+    Require(effect.id > MessageId());
+    stream.PutBelowLast(effect.id, effect.value);
   }
 }
 
@@ -182,6 +173,8 @@ class Reapplier {
     if (effect.kind == kPutString) return data_.SetString(key, effect.value, deadline);
     Transaction::Key found = data_.Get(key);
     const bool is_string = found.type == KeyType::kString;
+    const bool has_other_type =
+        IsCollection(found.type) && found.type != TraitsOf(effect.kind).type;
     if (IsPatch(effect.kind)) {
       Require(is_string || (effect.kind == kPutExpiry && found.type != KeyType::kNone));
       found.deadline = deadline;
@@ -194,7 +187,8 @@ class Reapplier {
       data_.ChangeMembers({kDeleteMembers, key});
       data_.PutHeader(
           key, {.type = found.type, .deadline = found.deadline, .summary = summary.Encode()});
-    } else if (IsDelete(effect.kind) && is_string == (effect.kind == kDeleteString)) {
+    } else if (IsDelete(effect.kind) ? is_string == (effect.kind == kDeleteString)
+                                     : has_other_type) {
       data_.Delete(key);
     }
   }

@@ -44,6 +44,9 @@ int64_t TakeZigzag(BytesView& in) {
   return static_cast<int64_t>(number >> 1 ^ -(number & 1));
 }
 
+// Clients read counts as signed numbers, so they stop at the largest. 0.4.0 stored larger ones.
+uint64_t Saturated(uint64_t count) { return std::min<uint64_t>(count, INT64_MAX); }
+
 }  // namespace
 
 Bytes EncodePlace(int64_t place) { return BigEndian(place ^ kSignBit); }
@@ -96,11 +99,11 @@ MessageId MessageId::Decode(BytesView name) {
 
 Bytes StreamSummary::Encode() const {
   return Varints({first.ms, first.sequence, last.ms, last.sequence, last_deleted.ms,
-                  last_deleted.sequence, added});
+                  last_deleted.sequence, Saturated(added)});
 }
 
 StreamSummary StreamSummary::Decode(BytesView summary) {
-  return {TakeId(summary), TakeId(summary), TakeId(summary), Take(summary)};
+  return {TakeId(summary), TakeId(summary), TakeId(summary), Saturated(Take(summary))};
 }
 
 Bytes EncodeMessage(std::span<const BytesView> words) {
@@ -130,25 +133,25 @@ BytesView TakeGroup(BytesView& name) {
 }
 
 Bytes GroupState::Encode() const {
-  return Varints({last_delivered.ms, last_delivered.sequence, read ? *read + 1 : 0, pending,
-                  consumers, least_pending.ms, least_pending.sequence, most_pending.ms,
+  return Varints({last_delivered.ms, last_delivered.sequence, read ? Saturated(*read) + 1 : 0,
+                  pending, consumers, least_pending.ms, least_pending.sequence, most_pending.ms,
                   most_pending.sequence});
 }
 
 GroupState GroupState::Decode(BytesView value) {
   GroupState group{TakeId(value), Take(value),   Take(value),
                    Take(value),   TakeId(value), TakeId(value)};
-  group.read = group.read == 0U ? std::nullopt : std::optional(*group.read - 1);
+  group.read = group.read == 0U ? std::nullopt : std::optional(Saturated(*group.read - 1));
   return group;
 }
 
 Bytes ConsumerState::Encode() const { return Varints({Zigzag(seen_ms), pending}); }
 ConsumerState ConsumerState::Decode(BytesView value) { return {TakeZigzag(value), Take(value)}; }
 
-Bytes Delivery::Encode() const { return Varints({Zigzag(at_ms), count}) + consumer; }
+Bytes Delivery::Encode() const { return Varints({Zigzag(at_ms), Saturated(count)}) + consumer; }
 
 Delivery Delivery::Decode(BytesView value) {
-  Delivery delivery{.at_ms = TakeZigzag(value), .count = Take(value)};
+  Delivery delivery{.at_ms = TakeZigzag(value), .count = Saturated(Take(value))};
   delivery.consumer = value;
   return delivery;
 }

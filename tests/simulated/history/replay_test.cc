@@ -278,6 +278,31 @@ TEST(Replays, PatchNoValueWhoseRowIsUncertain) {
   EXPECT_EQ(after.Get("text"), "nxw");
 }
 
+TEST(Replays, MakeAllThatATrimmedLogTellsOfASlotOrNothing) {
+  Aftermath after;
+  after.lost.is_trimmed = true;
+  after.Lose(Put("bob", "130"));
+  LostWrite& debit = after.Lose(Put("alice", "70"));
+  debit.is_rows = true;
+  debit.fate = kUncertain;
+  EXPECT_EQ(after.Replay(), (Fates{kBlocked, kUncertain}));
+  debit.fate = kPlanned;
+  after.Set("alice", "99");
+  EXPECT_EQ(after.Replay(), Fates(2, kConflict));
+  EXPECT_EQ(after.Get("bob"), "nil");
+}
+
+TEST(Replays, FollowAKeyOfATrimmedLogThatExpiresAndIsMadeAnew) {
+  Aftermath after;
+  after.ForkWithHash();
+  after.lost.is_trimmed = true;
+  after.Lose(Field("b") + "," + Header(2, 5)).dating = Dating();
+  after.Lose(Field("c") + "," + Header(1)).time_ms = WallNow();
+  EXPECT_EQ(after.Replay(), Fates(2, kApplied));
+  EXPECT_EQ(after.FieldsOfHash(), "c");
+  EXPECT_EQ(after.Replay(), Fates(2, kPresent));
+}
+
 TEST(Replays, MakeEachWriteOnceThroughAKillOrACrashAtAnyStep) {
   constexpr int kWrites = 1100;
   for (size_t trial = 8, ended = 0; ended == 0; ++trial) {

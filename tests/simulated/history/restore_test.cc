@@ -154,6 +154,27 @@ TEST(Restores, GiveNoKeyALongerLife) {
   EXPECT_EQ(deploy.Get(deploy.primary(), "{b}used"), "nil");
 }
 
+TEST(Restores, LeaveNoPartOfALargeKeyWithoutItsDeadline) {
+  for (const Duration life : {3s, 3600s}) {
+    BadDeploy deploy;
+    deploy.Do(deploy.primary(), true, [&](Transaction& data) {
+      StorePart(data, SampleKey(kLarge, KeyType::kList, 50, Bytes(100'000, 'v')));
+      data.SetExpiry(kLarge, data.time().After(life / 1ms));
+    });
+    deploy.order.time = deploy.Mark();
+    deploy.Set(deploy.primary(), kLarge, "bad");
+    deploy.RunFor(4s);
+    const auto command = deploy.RunTo(1);
+    for (command->Resume(); !command->ended();) {
+      Transaction::Key found;
+      deploy.Do(deploy.primary(), false, [&](Transaction& data) { found = data.Get(kLarge); });
+      ASSERT_TRUE(found.type != KeyType::kList || (life > 3s && !found.deadline.never()));
+      deploy.RunFor(1ms);
+    }
+    EXPECT_EQ(deploy.restored.written, 1);
+  }
+}
+
 TEST(Restores, ExpireNothingByADateThatHasJumped) {
   BadDeploy deploy;
   Clocks::Skew(deploy.primary(), 720h);
