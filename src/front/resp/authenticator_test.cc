@@ -29,6 +29,10 @@ class AuthenticatorTest : public testing::Test {
   Scope clients;
 };
 
+TEST_F(AuthenticatorTest, APasswordWithZerosAddedIsWrong) {
+  EXPECT_FALSE(Admits(Begin(clients, "pay", BytesView("new\0\0", 5))));
+}
+
 TEST_F(AuthenticatorTest, AWrongPasswordThatIsTriedAgainWaitsForNoHash) {
   for (const BytesView name : {"pay", "nobody"}) {
     EXPECT_FALSE(Admits(Begin(clients, name, "old")));

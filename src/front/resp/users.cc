@@ -62,7 +62,9 @@ void CheckPasswordHash(std::string_view hash) { Parse(hash); }
 bool PasswordMatches(std::string_view password, std::string_view hash) {
   const StoredHash stored = Parse(hash);
   const Bytes digest = Derive(password, stored.salt, stored.rounds);
-  return CRYPTO_memcmp(digest.data(), stored.digest.data(), kDigestBytes) == 0;
+  // HMAC pads its key with zeros, so those would give the same hash. No password has any.
+  return CRYPTO_memcmp(digest.data(), stored.digest.data(), kDigestBytes) == 0 &&
+         !password.ends_with('\0');
 }
 
 }  // namespace harbor
