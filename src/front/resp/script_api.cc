@@ -97,6 +97,19 @@ void RunCommand(Run& run, Args args, Reply& reply) {
   call.data.CheckEntry();
 }
 
+// Ends a command that outlasts its script's time.
+class CommandTimer {
+ public:
+  CommandTimer(Transaction& data, Meter& meter) : data_(data) {
+    data.SetRowCheck([&meter] { meter.ThrowIfStopped(); });
+  }
+  ~CommandTimer() { data_.SetRowCheck({}); }
+  CommandTimer(const CommandTimer&) = delete;
+
+ private:
+  Transaction& data_;
+};
+
 // Pushes the reply, and returns whether it is an error.
 bool CallCommand(lua_State* lua) {
   Run& run = RunOf(lua);
@@ -104,7 +117,9 @@ bool CallCommand(lua_State* lua) {
   ReplyRoom room(lua);
   Reply reply(text, run.protocol, &room);
   try {
-    RunCommand(run, CommandWords(lua), reply);
+    const auto words = CommandWords(lua);
+    const CommandTimer timer(run.call.data, Meter::Of(lua));
+    RunCommand(run, words, reply);
   } catch (const Abort&) {
     Meter::Of(lua).Stop(std::current_exception());
   } catch (const Rejection& rejection) {

@@ -42,6 +42,20 @@ TEST_F(ScriptsTest, EachHasATimeOfItsOwn) {
   EXPECT_EQ(Ask("SCARD a"), "$-1 $-1 $-1 :3");
 }
 
+TEST_F(ScriptsTest, OneLongCommandCannotOutlastTheLimit) {
+  options.script_timeout = 50ms;
+  std::vector<Bytes> words = {"SADD", "a"};
+  for (int i = 0; i < 10'000; ++i) {
+    words.push_back(std::to_string(i));
+  }
+  caller().SendBytes(Encode(words));
+  ASSERT_EQ(caller().Replies(), ":10000");
+  EXPECT_THAT(Eval("local keys = {} for i = 1, 1000 do keys[i] = 'a' end "
+                   "return redis.call('ZINTERCARD', #keys, unpack(keys))",
+                   "EVAL_RO"),
+              StartsWith("-ERR script exceeded the limit of 50 ms"));
+}
+
 TEST_F(ScriptsTest, OneThatFailsChangesNothing) {
   options.script_timeout = 200ms;
   options.max_reply_bytes = 2 * kMiB;

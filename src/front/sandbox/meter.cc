@@ -66,6 +66,11 @@ void Meter::Check() {
   if (stopped_) Stop(stopped_);
 }
 
+void Meter::ThrowIfStopped() {
+  CountTime();
+  if (stopped_) std::rethrow_exception(stopped_);
+}
+
 void Meter::Held::Add(size_t bytes) {
   meter_.Admit(bytes);
   if (meter_.stopped_) meter_.Stop(meter_.stopped_);

@@ -47,6 +47,9 @@ class Meter {
   void Check();
   [[noreturn]] void Stop(std::exception_ptr why);
 
+  // Throws what stops the run, if anything does. For C++ code that a Lua error must not unwind.
+  void ThrowIfStopped();
+
   // While it is set, allocations succeed. For C code that would leak if one failed.
   void set_lenient(bool lenient) { lenient_ = lenient; }
   size_t heap_bytes() const { return heap_bytes_; }

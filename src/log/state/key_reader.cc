@@ -7,6 +7,7 @@ namespace {
 
 // Of a page, deleted ones included.
 constexpr size_t kMostRows = 10'000;
+constexpr uint64_t kReadsPerCheck = 64;
 
 RowKind RowKindOf(KeyType type) {
   HARBOR_CHECK(type != KeyType::kNone);
@@ -38,7 +39,7 @@ Transaction::Key KeyReader::StoredString(BytesView key) {
   const Bytes row_key = RowKey(RowKind::kString, key);
   std::optional<Bytes> stored = rows().Get(row_key);
   if (!stored) return {};
-  PassOver(0, stored->size());
+  Count(0, stored->size());
   const Row row = ParseRow(row_key, *stored);
   stored->erase(0, stored->size() - row.value.size());
   return {.type = Type::kString, .deadline = row.deadline, .value = std::move(*stored)};
@@ -69,13 +70,18 @@ Transaction::Key KeyReader::Get(BytesView key) {
 
 std::optional<Bytes> KeyReader::GetMember(BytesView key, MemberKind member, BytesView name) {
   std::optional<Bytes> value = rows().Get(MemberRowKey(key, member, name));
-  PassOver(member != MemberKind::kField, key.size() + name.size() + (value ? value->size() : 0));
+  Count(member != MemberKind::kField, key.size() + name.size() + (value ? value->size() : 0));
   return value;
+}
+
+void KeyReader::Count(uint64_t rows, size_t bytes) {
+  if (row_check_ && ++reads_ % kReadsPerCheck == 0) row_check_();
+  PassOver(rows, bytes);
 }
 
 RowVisitor KeyReader::Counting(size_t prefix_bytes, const FieldVisitor& visit) {
   return [this, prefix_bytes, &visit](BytesView row_key, BytesView value) {
-    PassOver(1, row_key.size() + value.size());
+    Count(1, row_key.size() + value.size());
     return visit(row_key.substr(prefix_bytes), value);
   };
 }

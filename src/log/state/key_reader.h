@@ -20,6 +20,7 @@ class KeyReader : public Transaction {
   std::optional<Bytes> ScanKeys(Type type, BytesView from, const KeyVisitor& visit) final;
   uint64_t EstimateKeys(Type type) final;
   void Prefetch(std::span<const ReadHint> hints) final;
+  void SetRowCheck(std::function<void()> check) final { row_check_ = std::move(check); }
 
  protected:
   virtual const Snapshot& rows() = 0;
@@ -46,8 +47,11 @@ class KeyReader : public Transaction {
   std::optional<WallMs> stop_after_ms_;
 
  private:
+  void Count(uint64_t rows, size_t bytes);
   RowVisitor Counting(size_t prefix_bytes, const FieldVisitor& visit);
 
+  std::function<void()> row_check_;
+  uint64_t reads_ = 0;
   // A command looks a key up, and then the change that it makes does so again.
   std::optional<Key> last_hash_;
   Bytes last_hash_key_;
