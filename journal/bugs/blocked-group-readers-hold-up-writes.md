@@ -10,4 +10,4 @@
 
 **Test** `BlockingTest.AMessageWakesFewOfEachGroupAndNoneIsLeftUnread`.
 
-**Cost** As with lists, a woken client that reads none of its replies can delay a message until another waiter's next look, within 5 s.
+**Cost** One vain try for each waiter that leaves.

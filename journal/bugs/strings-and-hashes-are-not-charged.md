@@ -2,7 +2,7 @@
 
 **Found by** models testing commands.
 
-**Showed** A transaction of one-byte appends to a string of 15 MiB stopped its log for 128 s. `HKEYS` of 2.5 million fields, pipelined behind a write, held up other writes for a second. Yet `RENAME` of a set of 400,000 members was refused.
+**Showed** A transaction of one-byte appends to a string of 15 MiB stopped its log for 128 s. `HKEYS` of 2.5 million fields, pipelined behind a write, held up other writes for a second. Ten thousand `HSCAN`s in a transaction held them up for ten. Yet `RENAME` of a set of 400,000 members was refused.
 
 **Cause** Only the rows of lists, sets, sorted sets and streams were counted. A rename counted each member three times.
 

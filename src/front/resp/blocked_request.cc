@@ -20,7 +20,7 @@ void BlockedRequest::Sleep(BlockingState tried, std::shared_ptr<ServedLog> serve
   state_ = std::move(tried);
   const BlockingState::Wish wish = std::exchange(state_.wish, std::nullopt).value();
   const bool first = served_ == nullptr;
-  if (served != served_) {
+  if (served != served_ || !waiter_) {
     served_ = std::move(served);
     waiter_.emplace(served_->waiters(), wish.type, wish.keys, wish.group,
                     [this] { return Wake(); });

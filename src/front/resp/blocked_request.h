@@ -17,6 +17,8 @@ class BlockedRequest {
   // A try has found nothing in `served`, as far as that position.
   void Sleep(BlockingState tried, std::shared_ptr<ServedLog> served, Position position);
   bool asleep() const { return asleep_; }
+  // Its try must wait, so it gives its place in line to the next, until it sleeps again.
+  void StepAside() { waiter_.reset(); }
   BlockingState NextTry();
 
  private:

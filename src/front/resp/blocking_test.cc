@@ -132,6 +132,22 @@ TEST_F(BlockingOnASmallNodeTest, AWaiterKeepsNothingOfTheRequestsBeforeIt) {
   ExpectALargeValueToBeServed();
 }
 
+TEST_F(BlockingOnASmallNodeTest, AWaiterThatReadsNoRepliesHoldsUpNoOther) {
+  options.max_unread_bytes = large.size() / 2;
+  ExpectALargeValueToBeServed();
+  Caller& stalled = Connect();
+  stalled.SetReading(false);
+  stalled.Send("GET a;BLPOP b 0");
+  Caller& next = Connect();
+  next.Send("BLPOP b 0");
+  ASSERT_EQ(node().counters.blocked, 2);
+  Connect().Ask("RPUSH b x");
+  EXPECT_EQ(next.Replies(), "*2 $1 b $1 x");
+  stalled.SetReading(true);
+  Connect().Ask("RPUSH b y");
+  EXPECT_TRUE(stalled.Replies().ends_with("*2 $1 b $1 y"));
+}
+
 TEST_F(BlockingOnASmallNodeTest, LargeWaitersGetHalfOfTheBufferAndThenAnError) {
   Caller& small = Connect();
   small.Send("BLPOP b 0");

@@ -212,6 +212,10 @@ void LogQueue::AbandonBlocked() {
   if (blocked_ && flying_.empty()) Abandon();
 }
 
+void LogQueue::StepAsideIfHeldUp() {
+  if (blocked_ && !asleep() && flying_.empty() && !holding_) blocked_->StepAside();
+}
+
 void LogQueue::Abandon() {
   blocked_.reset();
   abandoned_ = true;

@@ -57,6 +57,8 @@ class LogQueue {
   // Gives up a request that waits for a key, since its client is gone. It will never be answered.
   // A try that is in flight finds that out for itself.
   void AbandonBlocked();
+  // For after Launch: if a woken request could not be sent, another client gets its element.
+  void StepAsideIfHeldUp();
   // What a request holds that waits for a key to change, or 0 if there is none.
   size_t asleep_bytes() const { return asleep() ? blocked_bytes_ : 0; }
   // Ends the wait of that request.

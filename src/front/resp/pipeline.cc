@@ -83,7 +83,8 @@ void Pipeline::Advance(Bytes& out, size_t out_limit) {
     }
     Emit(out);
   }
-  if (blocking_ == nullptr || !blocking_->idle()) return;
+  if (blocking_ == nullptr) return;
+  if (!blocking_->idle()) return blocking_->StepAsideIfHeldUp();
   blocking_ = nullptr;
   wake_();  // For the requests behind it.
 }
