@@ -57,6 +57,14 @@ def test_an_export_asks_about_sizes_on_which_servers_disagree(filled, servers, t
     client.call("DEL", "odd")
 
 
+@pytest.mark.xfail(strict=True, raises=ReplyError,
+                   reason="journal/bugs/dump-of-a-stream-harms-newer-servers.md")
+def test_a_newer_server_reads_a_dump_of_a_size_on_which_servers_disagree(filled, servers):
+    dump = filled.client("primary").pipeline(
+        [("XADD", "odd", 1, "f", "x" * 16_378, "g", 1), ("DUMP", "odd"), ("DEL", "odd")])[1]
+    call(servers.start("valkey", "--sanitize-dump-payload", "yes"), "RESTORE", "odd", 0, dump)
+
+
 def test_an_export_of_the_past_has_that_moment(filled, servers, tmp_path):
     client = filled.client("primary")
     client.pipeline([("SET", f"past:{i}", "then") for i in range(20)])

@@ -1,5 +1,7 @@
 #include "front/resp/command.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "testkit/fakes/session_fixture.h"
 
 namespace harbor::resp {
@@ -22,6 +24,22 @@ TEST_F(CallTest, ARejectionTakesBackHalfOfAReply) {
                   node().jobs->scripts,   script_time};
   EXPECT_THROW(call.Run(halting), Rejection);
   EXPECT_EQ(text, "+earlier\r\n");
+}
+
+using OpenBugOfStreams = SessionTest;
+
+TEST_F(OpenBugOfStreams, AnIdleTimeLeavesOutAMeasuredOutage) {
+  Connect().Ask("XADD b 1 f v;XGROUP CREATE b g 0;XREADGROUP GROUP g ann STREAMS b >");
+  LogTime time(WallNow() + 10);
+  time.gaps.Add({.at_ms = WallNow(), .length_ms = 60'000}, SpellId{1});
+  Bytes text;
+  Reply reply(text, Protocol::kResp2);
+  const auto reading = Reading::Create(router.store(0).rows, time);
+  const BytesView args[] = {"xpending", "b", "g", "IDLE", "30000", "-", "+", "1"};
+  Duration script_time{};
+  Call{reading->transaction(), args, reply, node().jobs->cursors, node().jobs->scripts, script_time}
+      .Run(ResolveCommand(args));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(text, testing::HasSubstr("ann")), "ann");
 }
 
 }  // namespace

@@ -81,6 +81,45 @@ TEST(OpenBug, ClocksThatFellBehindInAnUnwatchedOutageServeAKeyLate) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(cut.FateOf(cut.primary(), "token"), kLive), "kLive");
 }
 
+TEST(OpenBug, ADatedDeadlineIsEarlyAfterASmallStepOfTheClocks) {
+  Clocks clocks;
+  Site& site = clocks.primary();
+  clocks.Skew(site, -90ms);
+  clocks.RunFor(45s);
+  clocks.SetUntil(site, "token", WallNow() + (3s - 90ms) / 1ms);
+  clocks.RunFor(3s - 50ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(clocks.FateOf(site, "token"), kLive), "kLive");
+}
+
+TEST(OpenBug, ManySwitchoversInventAnOutage) {
+  Clocks clocks;
+  Operator user(clocks);
+  std::array sites{&clocks.primary(), &clocks.dr()};
+  bool has_gap = false;
+  for (int turn = 0; turn < 100 && !has_gap; ++turn) {
+    user.Complete("switchover", [&] { return user.Switchover(*sites[0], *sites[1]); });
+    std::swap(sites[0], sites[1]);
+    clocks.RunFor(3s);
+    has_gap = clocks.Status(*sites[0]).open_gaps.has_value();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_gap), "has_gap");
+}
+
+TEST(OpenBug, AKeyThatOutlivedManyMeasuredOutagesIsInDoubt) {
+  Clocks clocks;
+  Site& site = clocks.primary();
+  clocks.SetFor(site, "lease", 15min);
+  const Instant ends = Now() + 15min;
+  for (size_t outage = 0; outage < Gaps::kMostRemembered + 2; ++outage) {
+    Clocks::Stop(site, /*new_boot=*/true);
+    clocks.RunFor(10s);
+    site.BootStopped();
+    clocks.RunFor(10s);
+  }
+  clocks.RunFor(ends + 5s - Now());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(clocks.FateOf(site, "lease"), kExpired), "kExpired");
+}
+
 TEST(Gap, DoesNotOpenAtThePromotionOfAStandbyThatStayedUp) {
   PowerCut cut(Topology::kPair);
   cut.Skew(cut.dr(), 2h);

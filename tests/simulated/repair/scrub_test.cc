@@ -76,5 +76,30 @@ TEST(Scrub, ABadSectorPastTheEndOfAnExtentIsNoDamage) {
   scenario.Finish();
 }
 
+TEST(OpenBug, DamageThatWasFoundIsForgottenWhenItsLogMoves) {
+  Plan plan = KeepingSite();
+  plan.options.repair.scrub_period = 1h;
+  Scenario scenario(plan);
+  Site& site = scenario.primary();
+  scenario.Write(5);
+  auto directory = scenario.Attempt(ReadDirectory(site, kLog));
+  const Extent extent = directory->state.extents.at(directory->state.segments.front().extent);
+  site.node(extent.holders[0].node).machine.drive().FlipBit(PathOf(extent.holders[0].copy), 100);
+  bool is_found = false;
+  scenario.intercept = [&](const Scenario::Message& message) {
+    const bool mends = message.method == RebuildCopies::kMethod;
+    is_found |= mends;
+    return Scenario::Fate{.lost = mends};
+  };
+  ASSERT_TRUE(scenario.RunUntil([&] { return is_found; }, 2h));
+  scenario.RunFor(5min);
+  scenario.Owner(site).machine.Crash();
+  scenario.intercept = nullptr;
+  site.BootStopped();
+  scenario.RunFor(2min);
+  const auto audited = scenario.Attempt(AuditStorage(site, kLog));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(audited.ok()) << audited.error().what(), "damaged");
+}
+
 }  // namespace
 }  // namespace harbor::simulate
