@@ -10,6 +10,8 @@ from harness import ROOT, ReplyError, wait_until
 from make_release_archive import SHAPES, etcd_of, init_arguments, kill_nodes
 
 ARCHIVES = sorted((ROOT / "tests/processes/releases").glob("*.tar.xz"))
+# From 0.4.0 on, a release serves beside the next.
+BEFORE_ROLLING = [path for path in ARCHIVES if path.name < "0.4.0"]
 SEAL = b"\x02\xc1"
 # In 2100. The nodes boot then, after every archive was made, whatever this machine's date is.
 BOOT_DATE_MS = 4_102_444_800_000
@@ -97,7 +99,7 @@ def test_a_released_builds_data_opens_whole(archive, init_site, tmp_path):
     assert_holds(dr, held["primary"])
 
 
-@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
+@pytest.mark.parametrize("archive", BEFORE_ROLLING, ids=lambda path: path.name)
 def test_the_command_changes_no_cluster_that_an_earlier_release_last_ran(archive, init_site,
                                                                          tmp_path):
     site = init_site("dr", *init_arguments("dr", tmp_path))

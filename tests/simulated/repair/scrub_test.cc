@@ -1,5 +1,6 @@
 // The background scrub of whole clusters.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "storage/blocks/copy_files.h"
@@ -79,9 +80,10 @@ TEST(Scrub, ABadSectorPastTheEndOfAnExtentIsNoDamage) {
 TEST(OpenBug, DamageThatWasFoundIsForgottenWhenItsLogMoves) {
   Plan plan = KeepingSite();
   plan.options.repair.scrub_period = 1h;
-  Scenario scenario(plan);
+  Scenario scenario(InOwnStripes(plan));
   Site& site = scenario.primary();
-  scenario.Write(5);
+  scenario.Write(40);
+  scenario.Checkpoint(site);
   auto directory = scenario.Attempt(ReadDirectory(site, kLog));
   const Extent extent = directory->state.extents.at(directory->state.segments.front().extent);
   site.node(extent.holders[0].node).machine.drive().FlipBit(PathOf(extent.holders[0].copy), 100);
