@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/members/branch_addresses.h"
 #include "cluster/members/domains.h"
 #include "cluster/members/first_settings.h"
 #include "cluster/members/levels.h"
@@ -271,6 +272,7 @@ Task<Member> Membership::Register(const View& view, bool disk_is_new) {
     record.duty_changes = known->duty_changes;
     if (record.duty == Duty::kEvicted) record.Readmit();
   }
+  RequireApartFromBranches(view, record);
   co_await CommitRecord(view, record);
   co_return record;
 }

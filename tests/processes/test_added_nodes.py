@@ -1,7 +1,5 @@
 """A node that is added takes nothing that belongs to another."""
 
-import pytest
-
 from harness import wait_until
 
 
@@ -12,7 +10,6 @@ def test_it_takes_no_name_that_was_removed(init_site):
     assert "east-4" in site.run("nodes", "add").stdout
 
 
-@pytest.mark.xfail(strict=True, reason="joining does not check this yet")
 def test_it_does_not_join_on_the_port_of_a_branch(init_site):
     site = init_site("east", "--role", "primary", "--nodes", 3, "--logs", 1).start_all()
     # Each node has three ports, so the next node's begin there.
