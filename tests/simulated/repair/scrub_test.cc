@@ -85,7 +85,10 @@ TEST(OpenBug, DamageThatWasFoundIsForgottenWhenItsLogMoves) {
   scenario.Write(40);
   scenario.Checkpoint(site);
   auto directory = scenario.Attempt(ReadDirectory(site, kLog));
-  const Extent extent = directory->state.extents.at(directory->state.segments.front().extent);
+  Extent extent = directory->state.extents.First().value();
+  while (extent.id.kind != StreamKind::kTable) {
+    extent = directory->state.extents.After(extent.id).value();
+  }
   site.node(extent.holders[0].node).machine.drive().FlipBit(PathOf(extent.holders[0].copy), 100);
   bool is_found = false;
   scenario.intercept = [&](const Scenario::Message& message) {
