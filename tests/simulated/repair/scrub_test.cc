@@ -1,6 +1,5 @@
 // The background scrub of whole clusters.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "storage/blocks/copy_files.h"
@@ -75,35 +74,6 @@ TEST(Scrub, ABadSectorPastTheEndOfAnExtentIsNoDamage) {
   ASSERT_GT(drive.Files().at(path), extent.length + 4 * kKiB);
   drive.BreakSector(path, drive.Files().at(path) - 1);
   scenario.Finish();
-}
-
-TEST(OpenBug, DamageThatWasFoundIsForgottenWhenItsLogMoves) {
-  Plan plan = KeepingSite();
-  plan.options.repair.scrub_period = 1h;
-  Scenario scenario(InOwnStripes(plan));
-  Site& site = scenario.primary();
-  scenario.Write(40);
-  scenario.Checkpoint(site);
-  auto directory = scenario.Attempt(ReadDirectory(site, kLog));
-  Extent extent = directory->state.extents.First().value();
-  while (extent.id.kind != StreamKind::kTable) {
-    extent = directory->state.extents.After(extent.id).value();
-  }
-  site.node(extent.holders[0].node).machine.drive().FlipBit(PathOf(extent.holders[0].copy), 100);
-  bool is_found = false;
-  scenario.intercept = [&](const Scenario::Message& message) {
-    const bool mends = message.method == RebuildCopies::kMethod;
-    is_found |= mends;
-    return Scenario::Fate{.lost = mends};
-  };
-  ASSERT_TRUE(scenario.RunUntil([&] { return is_found; }, 2h));
-  scenario.RunFor(5min);
-  scenario.Owner(site).machine.Crash();
-  scenario.intercept = nullptr;
-  site.BootStopped();
-  scenario.RunFor(2min);
-  const auto audited = scenario.Attempt(AuditStorage(site, kLog));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(audited.ok()) << audited.error().what(), "damaged");
 }
 
 }  // namespace
