@@ -1,0 +1,14 @@
+# A watermark outlived its peer's loss
+
+**Found by** a model that read 0.4.0's known issues.
+
+**Showed** After a standby had lost more than m blocks, its source showed the old watermark until its next call there, even after `accept-loss`. Until the next heartbeat, `HARBOR.WAIT` answered 1 by it.
+
+**Cause** `HARBOR.WAIT` took a watermark of any age, unlike `WAIT` and confirmed replies. And a standby only ever answered its source.
+
+**Fix** `HARBOR.WAIT` needs a receipt that arrives after the call, and has an entry committed if none is due. A standby tells every site in reach before it accepts a loss, and they withdraw the watermark.
+A source that is cut off still shows what it last heard. It can learn nothing else, and no wait succeeds by that.
+
+**Test** `WaitTest.NoWaitRestsOnAReceiptFromBeforeItsCall` and `Confirmation.NoneIsShownOnceTheLossIsAccepted`.
+
+**Cost** A wait for a write that the peer already holds takes a round trip between the sites. `accept-loss` waits up to a second for a silent site.
