@@ -10,6 +10,9 @@ namespace {
 
 constexpr size_t kMostNames = 8;
 constexpr Duration kRetryPause = 100ms;
+// More than one, since a log may be changing hands, or have been emptied.
+constexpr uint32_t kLogsAsked = 4;
+constexpr Duration kLogPatience = 5s;
 
 Task<std::optional<Levels>> AskForLevels(Network& link, const Peer& peer) {
   Gather<Levels> answers;
@@ -23,8 +26,29 @@ Task<std::optional<Levels>> AskForLevels(Network& link, const Peer& peer) {
   co_return std::nullopt;
 }
 
+// Its peers, and the sources of a standby, which need not be among them. Nothing if no log answers.
+Task<std::optional<std::vector<Peer>>> Neighbours(Site& site) {
+  const Settings own = site.settings();
+  std::vector<Peer> all = own.peers;
+  if (!own.TakesEntries() || own.followed.empty()) co_return all;
+  const auto describe = [&site](size_t log) {
+    return site.CallOwner(DescribeLog{static_cast<LogId>(log)}, {}, kLogPatience);
+  };
+  bool has_answer = false;
+  for (auto& log :
+       co_await ForEach<LogDescription>(std::min(own.logs, kLogsAsked), kLogsAsked, describe)) {
+    has_answer |= log.ok();
+    if (!log.ok() || log->origin.addresses.empty()) continue;
+    if (std::ranges::count(all, log->origin.name, &Peer::name) == 0) {
+      all.push_back({log->origin.name, log->origin.addresses});
+    }
+  }
+  co_return has_answer ? std::optional(std::move(all)) : std::nullopt;
+}
+
 // Whether the peer would fall behind if this cluster shipped nothing to it. If unsure, it would.
 Task<bool> Feeds(Site& site, const Peer& peer) {
+  if (site.settings().FindPeer(peer.name) == nullptr) co_return false;
   const LogDescription own{.settings = site.settings()};
   auto sink = co_await Try(ProbeOnce(site.network(), peer, LogId{}, own));
   if (!sink.ok()) co_return true;
@@ -101,7 +125,11 @@ Task<UpgradeStatus> SurveyUpgrade(Site& site, bool ignore_peers) {
   if (!would_rise && CeilingOf(site.view()) > status.target) {
     status.obstacles.emplace_back("the nodes run a later release than this command; use theirs");
   }
-  for (const Peer& peer : site.settings().peers) {
+  const std::optional<std::vector<Peer>> neighbours = co_await Neighbours(site);
+  if (!neighbours && would_rise && !ignore_peers) {
+    status.obstacles.emplace_back("no log answers, so its source is not known; start its nodes");
+  }
+  for (const Peer& peer : neighbours.value_or(site.settings().peers)) {
     status.peers.push_back({peer.name, co_await AskForLevels(site.network(), peer)});
     if (!would_rise || ignore_peers) continue;
     if (auto obstacle = co_await ObstacleAt(site, peer, status.peers.back().levels)) {

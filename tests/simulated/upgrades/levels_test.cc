@@ -87,6 +87,19 @@ TEST(Levels, NodesGoForwardAndBackUntilTheSiteIsFinalized) {
   pair.Finish();
 }
 
+TEST(Levels, AStandbyAsksASourceThatIsNotItsPeer) {
+  Plan plan = MakePlan();
+  plan.sites[1].ships_to.clear();
+  Upgrading pair(std::move(plan));
+  pair.AwaitWatermark(pair.Write());
+  pair.Roll(pair.dr());
+  EXPECT_TRUE(
+      FailedWith(pair.TryToFinalize(pair.dr()), Fault::kRefused, "some nodes of peer primary"));
+  pair.Roll(pair.primary());
+  *pair.TryToFinalize(pair.dr());
+  EXPECT_EQ(LevelOf(pair.dr()), kNew);
+}
+
 TEST(Levels, ANewClusterStartsAtItsCeiling) {
   Scenario scenario;
   scenario.Write();
