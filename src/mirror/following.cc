@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "mirror/admission.h"
+#include "mirror/awaited_word.h"
 #include "mirror/founding.h"
 #include "mirror/own_settings.h"
 #include "mirror/reign_news.h"
@@ -35,6 +36,7 @@ Task<> JoinReign(OpenLog& open_log, Reign source, ReignNews news) {
       if (!may_join(settings)) return;
       settings = Transition(settings, event);
       AddPrimaries(settings, news.primaries);
+      StoreIfNews(settings, news.awaited);
     });
   }
   while (open_log.state().settings.version < cluster.settings().version) {

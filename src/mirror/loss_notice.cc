@@ -1,5 +1,7 @@
 #include "mirror/loss_notice.h"
 
+#include <algorithm>
+
 #include "mirror/awaited_word.h"
 #include "mirror/peer_link.h"
 
@@ -16,9 +18,13 @@ Task<> Tell(Cluster& cluster, Peer site, LogId log) {
 
 }  // namespace
 
-Task<> GiveNoticeOfLoss(Cluster& cluster, LogId log) {
+Task<> GiveNoticeOfLoss(Cluster& cluster, LogId log, Origin origin) {
+  std::vector<Peer> sites = KnownSites(cluster.settings());
+  if (!origin.name.empty() && std::ranges::count(sites, origin.name, &Peer::name) == 0) {
+    sites.push_back({origin.name, origin.addresses});
+  }
   Gather<> told;
-  for (Peer& site : KnownSites(cluster.settings())) {
+  for (Peer& site : sites) {
     told.Add(0, Tell(cluster, std::move(site), log));
   }
   // No wait rests on the watermark of a source that is out of reach, since it gets no new receipt.

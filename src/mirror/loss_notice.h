@@ -17,7 +17,8 @@ struct LossNotice {
   HARBOR_FIELDS(route);
 };
 
-// Tells every site that may ship the log here. Gives up on them after a second.
-Task<> GiveNoticeOfLoss(Cluster& cluster, LogId log);
+// Tells every site that may ship the log here, with its `origin` if that is known. Gives up on them
+// after a second.
+Task<> GiveNoticeOfLoss(Cluster& cluster, LogId log, Origin origin = {});
 
 }  // namespace harbor

@@ -9,6 +9,7 @@
 #include "log/owner/filling.h"
 #include "log/owner/lending.h"
 #include "mirror/admission.h"
+#include "mirror/awaited_word.h"
 #include "mirror/loss_notice.h"
 #include "mirror/peer_addresses.h"
 #include "mirror/peer_landing.h"
@@ -288,6 +289,9 @@ Task<Empty> Settle(OpenLog& open_log, SettleGaps request) {
 }
 
 Task<Empty> Rewind(OpenLog& open_log, RewindLog request) {
+  if (open_log.state().settings.role.cut_ms() != 0 && request.last < open_log.entries.last()) {
+    co_await GiveNoticeOfLoss(open_log.context.cluster, open_log.id(), open_log.state().origin);
+  }
   co_await open_log.Rewind(request.last, request.settings_version);
   co_return {};
 }
@@ -326,6 +330,7 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   server.Handle<Locate>([&cluster](Locate request) { return OnLocate(cluster, request); });
   server.Handle<Whereabouts>(
       [&cluster](Whereabouts news) { return HearWhereabouts(cluster, std::move(news)); });
+  ServeWords(server, cluster);
   server.Handle<WarmTables>([&cluster, &host](WarmTables request) {
     return OnWarmTables(cluster, host.engines(), std::move(request));
   });

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "cli/operate/awaited_guard.h"
 #include "cli/operate/given_up.h"
 #include "cli/operate/one_moment.h"
 #include "cli/operate/peers.h"
@@ -320,11 +321,15 @@ Task<Promotion> Promote(Site& site, PromoteOptions options) {
   Promotion plan = co_await Plan(change, logs, consistent);
   if (consistent && !IsGoingBack(change)) co_await RehearseCut(site, plan);
   PrimaryGuard guard(change, options.force);
+  // A run that has chosen a cut has passed it, and may have gone back since.
+  const AwaitedGuard awaited(site, logs.open, options.force || was_cut);
   if (options.dry_run) {
     plan.live_primary = (co_await guard.Look(logs.Askers())).name;
+    plan.may_lack = co_await awaited.Look();
     co_return co_await Report(site, std::move(plan), logs.ids, logs);
   }
   co_await guard.RefuseBesidePrimary(logs.Askers());
+  co_await awaited.RefuseUnlessAwaited();
 
   // This closes the sinks and stops any earlier command, so each log's end, and the era, are final.
   co_await change.Commit(role_events::Close{.keeps_cut = consistent});

@@ -7,7 +7,7 @@ namespace harbor {
 struct PromoteOptions {
   bool dry_run = false;
   Export* consistent = nullptr;  // If set, first go back to one moment across all logs.
-  bool force = false;            // Even beside a healthy primary.
+  bool force = false;            // Even beside a healthy primary, or if it was not awaited.
 };
 
 struct Promotion {
@@ -21,6 +21,7 @@ struct Promotion {
   bool was_primary = false;
   // Of a dry run: the healthy primary for whose sake it would be refused. May be empty.
   std::string live_primary;
+  std::string may_lack;  // Of a dry run: why it may lack confirmed writes, or empty.
   Reign reign;
   WallMs complete_ms = 0;  // Every log holds all entries before this time.
   WallMs cut_ms = 0;       // Of a consistent one: the same, in the source's steady time.

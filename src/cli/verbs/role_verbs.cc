@@ -39,7 +39,7 @@ class PromoteVerb : public Verb {
     app.add_flag("--yes", yes_,
                  "Confirm: writes that have not reached this cluster are left behind");
     app.add_flag("--force", force_,
-                 "Depose the primary even if it is healthy; `switchover` would lose nothing");
+                 "Promote even beside a healthy primary, or if confirmed writes may be missing");
   }
 
   int Run() override {
@@ -117,6 +117,7 @@ class PromoteVerb : public Verb {
     nlohmann::ordered_json report{{"dry_run", dry_run_},
                                   {"was_primary", promotion.was_primary},
                                   {"primary_is_healthy", !promotion.live_primary.empty()},
+                                  {"may_lack_confirmed", !promotion.may_lack.empty()},
                                   {"era", promotion.reign.era},
                                   {"complete_through_ms", promotion.complete_ms},
                                   {"filtered", !promotion.filter.prefixes.empty()},
@@ -177,6 +178,9 @@ class PromoteVerb : public Verb {
     if (!promotion.live_primary.empty()) {
       fmt::print("{} is a healthy primary: use `harbor switchover` or `rejoin`, or add --force.\n",
                  promotion.live_primary);
+    }
+    if (!promotion.may_lack.empty()) {
+      fmt::print("{}: promote another standby, or add --force.\n", promotion.may_lack);
     }
     if (dry_run_) {
       fmt::print("Nothing was changed.\n");

@@ -8,7 +8,8 @@
 namespace harbor {
 namespace {
 
-// These only ask. Any other could fill a log, or change a role or where entries are sent.
+// These only ask, or tell who holds what. Any other could fill a log, or change a role or where
+// entries are sent.
 constexpr auto kForReceivers = std::to_array<std::string_view>(
     {"mirror.locate", "mirror.levels", "mirror.recall", "mirror.primary", "mirror.is_leading",
      "mirror.awaited", "mirror.lost"});

@@ -95,6 +95,31 @@ Position LoseMirroredEntries(Scenario& scenario, Site& site) {
   return last;
 }
 
+TEST(LostTail, ASourceRemembersWhatWasConfirmedWhenItsLogMoves) {
+  for (const bool is_planned : {false, true}) {
+    Scenario scenario(QuietPair());
+    Site& primary = scenario.primary();
+    const Position last = LoseMirroredEntries(scenario, scenario.dr());
+    for (Node& node : scenario.dr().nodes()) {
+      node.machine.LosePower();
+    }
+    Node& former = scenario.Owner(primary);
+    if (is_planned) {
+      primary.SetDuty(former, Duty::kDraining);
+    } else {
+      scenario.Write();
+      scenario.RunFor(20s);
+      former.machine.Crash();
+    }
+    scenario.Await("an heir", [&] {
+      return primary.Owner(kLog) != nullptr && primary.Owner(kLog) != &former;
+    });
+    EXPECT_EQ(scenario.Watermark(), std::nullopt);
+    scenario.dr().BootStopped();
+    ExpectToWait(scenario, scenario.dr(), fmt::format("knows that {} was committed", last));
+  }
+}
+
 TEST(LostTail, APeerIsHeardThoughItsOwnerDiesAsItIsAsked) {
   for (const bool is_silent : {false, true}) {
     Scenario scenario(QuietPair());

@@ -1,0 +1,122 @@
+// A site that can learn that it was not awaited is promoted only by force.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "cli/operate/peers.h"
+#include "mirror/awaited_word.h"
+#include "testkit/simulator/console.h"
+#include "testkit/simulator/operator.h"
+#include "testkit/simulator/scenario.h"
+
+namespace harbor::simulate {
+namespace {
+
+using testing::HasSubstr;
+
+class TwoStandbys : public testing::Test {
+ protected:
+  explicit TwoStandbys(Topology topology = Topology::kFanOut) : scenario(MakePlan(topology)) {
+    AwaitMirrored(scenario, primary);
+    scenario.RunFor(5s);
+  }
+
+  void SetPaused(bool paused) {
+    Console console(primary);
+    user.Complete("the pause", [&] { return SetPeerPaused(console, "far", paused); });
+  }
+
+  void Lose(std::vector<std::string_view> methods) {
+    scenario.intercept = [methods = std::move(methods)](const Scenario::Message& message) {
+      return Scenario::Fate{.lost = (message.to.site == "far" || message.from.site == "far") &&
+                                    std::ranges::count(methods, message.method) > 0};
+    };
+  }
+
+  // Why the site would be refused if the primary were lost now, or nothing.
+  std::string Objection(Site& site) {
+    fabric.Cut("primary", "dr");
+    fabric.Cut("primary", "far");
+    Console console(site);
+    return scenario.Attempt(Promote(console, {.dry_run = true}))->may_lack;
+  }
+
+  Scenario scenario;
+  Operator user{scenario};
+  sim::Fabric& fabric = scenario.world().fabric();
+  Site& primary = scenario.primary();
+  Site& far = scenario.site("far");
+};
+
+TEST_F(TwoStandbys, APeerInReachKnowsOfItsPauseWhenTheCommandEnds) {
+  fabric.Cut("dr", "far");
+  SetPaused(true);
+  EXPECT_THAT(Objection(far), HasSubstr("primary had paused it"));
+  EXPECT_EQ(Objection(scenario.dr()), "");
+  Console console(far);
+  EXPECT_TRUE(scenario.Attempt(Promote(console, {})).Is(Fault::kRefused));
+  EXPECT_TRUE(far.view().settings.TakesEntries());
+}
+
+TEST_F(TwoStandbys, APeerThatWasCutOffAsksTheOther) {
+  fabric.Cut("primary", "far");
+  SetPaused(true);
+  EXPECT_THAT(Objection(far), HasSubstr("primary had paused it"));
+}
+
+TEST_F(TwoStandbys, APeerThatMissedItsPauseAndItsResumptionHasNotCaughtUp) {
+  fabric.Cut("primary", "far");
+  SetPaused(true);
+  SetPaused(false);
+  EXPECT_THAT(Objection(far), HasSubstr("has not caught up"));
+}
+
+TEST_F(TwoStandbys, APeerThatWasRemovedWhileCutOffFindsThatOutByItself) {
+  fabric.Cut("primary", "far");
+  user.Complete("peer remove", [&] { return user.RemovePeer(primary, "far"); });
+  fabric.Heal();
+  fabric.Cut("dr", "far");
+  scenario.RunFor(10s);
+  EXPECT_THAT(Objection(far), HasSubstr("no peer of primary"));
+}
+
+TEST_F(TwoStandbys, AResumedPeerNeedsForceUntilItHasCaughtUpAndNotWhenItLagsLater) {
+  SetPaused(true);
+  scenario.Write(3);
+  // The probes alone tell it.
+  Lose({SwapWord::kMethod, Batch::kMethod, Land::kMethod});
+  SetPaused(false);
+  scenario.RunFor(1s);
+  EXPECT_THAT(Objection(far), HasSubstr("has not caught up"));
+
+  fabric.Heal();
+  Lose({SwapWord::kMethod});
+  AwaitMirrored(scenario, primary);
+  Lose({Batch::kMethod, Land::kMethod});
+  scenario.Write(3);
+  primary.Boot(scenario.Owner(primary));
+  far.Boot(scenario.Owner(far));
+  scenario.RunFor(10s);
+  EXPECT_EQ(Objection(far), "");
+}
+
+TEST_F(TwoStandbys, AskingSitesThatAreGoneAddsNoWait) {
+  fabric.Cut("dr", "far");
+  const Instant began = Now();
+  EXPECT_EQ(Objection(far), "");
+  EXPECT_LT(Now() - began, 2 * SwapWord::kPatience);
+}
+
+class BehindARelay : public TwoStandbys {
+ protected:
+  BehindARelay() : TwoStandbys(Topology::kChain) {}
+};
+
+TEST_F(BehindARelay, ASiteKnowsThatNoReplyWaitsForIt) {
+  fabric.Cut("dr", "far");
+  EXPECT_THAT(Objection(far), HasSubstr("fed only by a standby"));
+  EXPECT_EQ(Objection(scenario.dr()), "");
+}
+
+}  // namespace
+}  // namespace harbor::simulate
