@@ -8,6 +8,6 @@
 
 **Fix** All go through `RecordAndAwait`. A failure after the commit says that the change is recorded, and how to undo it. One in the commit says that it may be.
 
-**Test** `test_a_pause_that_fails_after_its_commit_says_that_it_stands`.
+**Test** `TwoStandbys.APauseThatFailsAfterItsCommitSaysThatItStands`.
 
 **Cost** None.

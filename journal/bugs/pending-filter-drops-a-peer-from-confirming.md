@@ -11,4 +11,6 @@ Reading found two more of the kind. A peer that was added while a write waited w
 
 **Test** `ThirdSite.IsAwaitedForTheKeysThatItStillKeepsAfterTheLogMoves`, `FilteredSite.*`, `ConfirmingStories.AStandbyThatNeedsNoForceHasEveryConfirmedReply`, and three in `ConfirmingTest`.
 
-**Cost** One edit of each log's directory for a filtered peer. Until the upgrade is finalized, a filtered peer that is down holds up all keys of a log that has moved. After a promotion it does so until it has answered once.
+**Cost** One edit of each log's directory for a filtered peer. Until the upgrade is finalized, a filtered peer that is down holds up all keys of a log that has moved.
+
+**Wrong guess** That the stored filter should end with its era. A model that attacked the fix showed a dead filtered peer holding up all keys after a switchover.

@@ -6,9 +6,11 @@
 
 **Cause** `HARBOR.WAIT` took a watermark of any age, unlike `WAIT` and confirmed replies. And a standby only ever answered its source.
 
-**Fix** `HARBOR.WAIT` needs a receipt that arrives after the call, and has an entry committed if none is due. A standby tells every site in reach before it accepts a loss, and they withdraw the watermark.
+**Fix** `HARBOR.WAIT` needs a receipt that arrives after the call, and has an entry committed if none is due. A standby tells every site in reach before it accepts a loss or goes back for a consistent promotion, and they withdraw the watermark.
 A source that is cut off still shows what it last heard. It can learn nothing else, and no wait succeeds by that.
 
-**Test** `WaitTest.NoWaitRestsOnAReceiptFromBeforeItsCall` and `Confirmation.NoneIsShownOnceTheLossIsAccepted`.
+**Test** `WaitTest.NoWaitRestsOnAReceiptFromBeforeItsCall`, `Confirmation.NoneIsShownOnceTheLossIsAccepted` and `IdleRelay.*`.
 
-**Cost** A wait for a write that the peer already holds takes a round trip between the sites. `accept-loss` waits up to a second for a silent site.
+**Wrong guess** That an entry could always be had. A model that attacked the fix saw waits take 5 s on a primary below full width. The shipper now probes if none comes: see `ConfirmingUser.AWaitGetsItsReceiptEvenIfThePrimaryCannotCommit`.
+
+**Cost** A wait for a write that the peer already holds takes a round trip between the sites, so one with a shorter timeout answers 0. `accept-loss` waits up to a second for a silent site.

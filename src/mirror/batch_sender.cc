@@ -24,6 +24,7 @@ constexpr size_t kWellCompressedBytes = 32 * kKiB;
 constexpr size_t kLeastLogsToBundle = 3;
 constexpr Duration kMostPatience = 64s;
 constexpr Duration kQuickLargeBatch = 1s;
+constexpr Duration kEntryIsLate = 100ms;
 constexpr Duration kDoorDrainTime = 500ms;
 constexpr Duration kCheckInInterval = 500ms;
 // For a node's many logs, each of which wakes another node of the peer.
@@ -53,8 +54,8 @@ Task<> BatchSender::Run(Terms terms) {
   window_.Restart();
   confirmed_through_ = 0;
   link_is_quick_ = sink_is_quiet_ = changing_address_ = false;
-  Result<> ended =
-      co_await Try(FirstOf(Send(), CollectReceipts(), CheckInWhileLanding(), FollowSink()));
+  Result<> ended = co_await Try(FirstOf(Send(), CollectReceipts(), CheckInWhileLanding(),
+                                        FollowSink(), UntilProbeIsNeeded()));
   in_flight_.reset();
   reader_.reset();
   *ended;
@@ -201,6 +202,16 @@ Task<> BatchSender::CollectReceipts() {
     if (std::exchange(heir_, receipt.heir) != receipt.heir && !heir_.empty()) {
       scope_.Spawn(link_.Connect(heir_));
     }
+  }
+}
+
+// A wait needs a new receipt, and a log that cannot commit has no batch to get one for.
+Task<> BatchSender::UntilProbeIsNeeded() {
+  while (true) {
+    co_await open_log_.receipts_wanted.Wait();
+    const Position seen = open_log_.entries.last();
+    co_await Sleep(kEntryIsLate);
+    if (open_log_.entries.last() == seen && in_flight_->size() == 0) co_return;
   }
 }
 

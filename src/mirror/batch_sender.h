@@ -50,6 +50,7 @@ class BatchSender {
   Task<Chunk> NextChunk(Position term_end, size_t& raw_bytes);
   int64_t LagForSink() const;
   Task<> CollectReceipts();
+  Task<> UntilProbeIsNeeded();
   Task<> CheckInWhileLanding();
   Task<bool> CheckInAt(Address sink, Position due);
   Task<> FollowSink();

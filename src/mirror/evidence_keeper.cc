@@ -15,7 +15,8 @@ Task<> EvidenceKeeper::StoreWatermark() {
   const PeerEvidence* stored = open_log_.EvidenceOf(peer_.name);
   const Position confirmed = open_log_.LastConfirmedBy(peer_.name);
   const Filter* filter = open_log_.FilterToldBy(peer_.name);
-  if (filter != nullptr && confirmed > (stored != nullptr ? stored->once_confirmed.position : 0)) {
+  const bool stands = stored != nullptr && stored->era == open_log_.state().settings.era;
+  if (filter != nullptr && confirmed > (stands ? stored->once_confirmed.position : 0)) {
     co_await Store(*filter, confirmed);
   }
 }

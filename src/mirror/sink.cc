@@ -89,7 +89,8 @@ Task<SinkState> Sink::Describe(Probe probe) {
       .wants_rows = last == 0 && state.settings.demotions > 0,
       .lacks_room = lacks_room,
       .time = TimeForReceipt(open_log_),
-      .level = state.settings.level};
+      .level = state.settings.level,
+      .catch_up = state.catch_up};
 }
 
 bool Sink::LacksRoomAfter(Position last) const {

@@ -63,13 +63,3 @@ def test_no_pause_outlives_a_change_of_roles(init_site, east, west):
     for site in (east, west):
         peers = json.loads(site.run("peer", "list", "--json").stdout)
         assert [peer["paused"] for peer in peers] == [False, False]
-
-
-def test_a_pause_that_fails_after_its_commit_says_that_it_stands(east, west):
-    east.run("peer", "add", "west")
-    for node in east.processes("node"):
-        east.kill(node["name"])
-    assert "recorded" not in east.run("peer", "pause", "nobody", expect=1).stderr
-    failure = east.run("peer", "pause", "west", expect=1).stderr
-    assert "is recorded" in failure and "harbor peer resume west" in failure
-    assert "paused" in east.run("peer", "list").stdout

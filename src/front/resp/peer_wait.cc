@@ -259,7 +259,7 @@ Task<> AwaitKeyInLog(Client& client, std::shared_ptr<ServedLog> log, KeyWait& wa
   const auto owes_no_receipt = [&](const Peer& peer) {
     return Covers(*log, peer, last) && log->LastReceiptFrom(peer.name) <= stale;
   };
-  if (std::ranges::any_of(log->settings().peers, owes_no_receipt)) log->Beat();
+  if (std::ranges::any_of(log->settings().peers, owes_no_receipt)) log->AskForReceipts();
   co_await earlier_wait.Get();
   const auto holds = [&](const Peer& peer) {
     if (name && peer.name != *name) return false;

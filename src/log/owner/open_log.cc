@@ -95,6 +95,11 @@ class OpenLog::Served final : public ServedLog {
 
   bool Beat() override { return !closed() && open_log_->executor.Beat(); }
 
+  void AskForReceipts() override {
+    Beat();
+    if (!closed()) open_log_->receipts_wanted.Notify();
+  }
+
   const Settings& settings() const override {
     return closed() ? last_settings_ : open_log_->state().settings;
   }
@@ -212,7 +217,8 @@ void OpenLog::WithdrawWatermark(const std::string& peer) {
 
 Position OpenLog::LastConfirmedBy(std::string_view peer) const {
   const PeerEvidence* evidence = EvidenceOf(peer);
-  const auto [stored, term] = evidence != nullptr ? evidence->once_confirmed : LogPoint{};
+  const bool is_of_this_era = evidence != nullptr && evidence->era == state().settings.era;
+  const auto [stored, term] = is_of_this_era ? evidence->once_confirmed : LogPoint{};
   // This log may have gone back since.
   const bool stands = stored <= entries.last() && state().history.Has(stored, term);
   return WatermarkOf(watermarks, peer)
@@ -225,12 +231,12 @@ const PeerEvidence* OpenLog::EvidenceOf(std::string_view peer) const {
   const auto found = state().peer_evidence->find(entry->name);
   if (found == state().peer_evidence->end()) return nullptr;
   const PeerEvidence& evidence = found->second;
-  return evidence.peer == entry->id && evidence.era == state().settings.era ? &evidence : nullptr;
+  return evidence.peer == entry->id ? &evidence : nullptr;
 }
 
 const Filter* OpenLog::FilterToldBy(std::string_view peer) const {
   const auto found = peer_filters.find(peer);
-  if (found != peer_filters.end() && WatermarksAreOfThisEra()) return &found->second;
+  if (found != peer_filters.end()) return &found->second;
   const PeerEvidence* evidence = EvidenceOf(peer);
   return evidence != nullptr ? &evidence->filter : nullptr;
 }
@@ -241,7 +247,6 @@ void OpenLog::ForgetWatermarks() {
   watermarks.clear();
   withdrawn_.clear();
   seed_reaches_.clear();
-  peer_filters.clear();
   watermarks_era_ = state().settings.era;
   served_->watermark_moved().Notify();
 }

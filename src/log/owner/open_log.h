@@ -27,7 +27,7 @@ class OpenLog : public LogStore {
   void WithdrawWatermark(const std::string& peer);
   // The peer's watermark, or one that was withdrawn or stored, which tells it how much it has lost.
   Position LastConfirmedBy(std::string_view peer) const;
-  // Null unless the directory has some that is of this era, and of the cluster with that name now.
+  // Null unless the directory has some of the cluster that has this name now.
   const PeerEvidence* EvidenceOf(std::string_view peer) const;
   // As it last told this owner or an earlier one. Null if that is not known.
   const Filter* FilterToldBy(std::string_view peer) const;
@@ -54,6 +54,7 @@ class OpenLog : public LogStore {
   LogEntries entries;
   Mutex turn;  // Held by whoever is adding to the log, or changing who may.
   Watermarks watermarks;
+  Signal receipts_wanted;
   std::map<std::string, Filter, std::less<>> peer_filters;  // As told to this owner.
   Applier applier;
   LandedEntries landed;

@@ -55,6 +55,8 @@ class ServedLog {
   virtual uint64_t LastReceiptFrom(std::string_view peer) const = 0;
   // Has an entry committed soon, even if nothing is written. False if the log takes no writes.
   virtual bool Beat() = 0;
+  // Has every peer in reach give a receipt soon, even if no entry can be committed.
+  virtual void AskForReceipts() { Beat(); }
   virtual const Settings& settings() const = 0;
   virtual bool closed() const = 0;
   // Notified when a watermark or a seed's reach moves, and on closing.

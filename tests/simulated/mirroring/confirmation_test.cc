@@ -148,6 +148,27 @@ TEST_F(Confirmation, NoneIsShownOnceTheLossIsAccepted) {
   EXPECT_EQ(scenario_.Watermark(), std::nullopt);
 }
 
+TEST(IdleRelay, ShowsNoWatermarkThatAConsistentPromotionHasDropped) {
+  Plan plan = MakePlan(Topology::kChain);
+  plan.logs = 2;
+  plan.options.open_log.heartbeat_interval = plan.options.open_log.retention = 24h;
+  Scenario scenario(plan);
+  Site& far = scenario.site("far");
+  AwaitMirrored(scenario, scenario.primary());
+  scenario.RunFor(1s);
+  const Position last = scenario.Write(3);
+  const auto at_relay = [&] { return scenario.Status(scenario.dr()).peers["far"].watermark; };
+  scenario.Await("the relay's watermark", [&] { return at_relay() == last; });
+  // As if the relay's next call were not yet due.
+  scenario.intercept = [](const Message& message) {
+    return Fate{.lost = CrossesLink(message) && message.to.site == "far"};
+  };
+  Operator user(scenario);
+  user.SetFarApart();
+  user.Complete("promote", [&] { return user.Promote(far, /*consistent=*/true); });
+  EXPECT_EQ(at_relay(), std::nullopt);
+}
+
 TEST_F(Confirmation, NoneComesBeyondWhatALandingStreamHasLost) {
   scenario_.intercept = [](const Message& message) {
     return Fate{.lost = message.method == Remind::kMethod};

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "testkit/fakes/test_errors.h"
 #include "testkit/simulator/operator.h"
 #include "testkit/simulator/scenario.h"
 
@@ -116,11 +117,12 @@ TEST_F(ReignNewsTest, ALaterPromotionOutranksSwitchoversThatItNeverHeardOf) {
 
 TEST_F(ReignNewsTest, PromoteSeesAHealthyPrimaryBehindARelay) {
   Begin(Topology::kRing);
-  EXPECT_TRUE(PromoteUnforced("far").Is(Fault::kRefused));
+  EXPECT_TRUE(FailedWith(PromoteUnforced("far"), Fault::kRefused, "is a healthy primary"));
   for (Node& node : site("primary").nodes()) {
     node.machine.LosePower();
   }
-  EXPECT_TRUE(PromoteUnforced("far").ok());
+  EXPECT_TRUE(FailedWith(PromoteUnforced("far"), Fault::kRefused, "fed only by a standby"));
+  Promote("far");
 }
 
 class RemovedStandby : public ReignNewsTest {
@@ -133,11 +135,12 @@ class RemovedStandby : public ReignNewsTest {
 
   void ExpectRefusalWhileDrLives() {
     scenario_->RunFor(10s);
-    ASSERT_TRUE(PromoteUnforced("far").Is(Fault::kRefused));
+    ASSERT_TRUE(FailedWith(PromoteUnforced("far"), Fault::kRefused, "is a healthy primary"));
     for (Node& node : site("dr").nodes()) {
       node.machine.LosePower();
     }
-    EXPECT_TRUE(PromoteUnforced("far").ok());
+    EXPECT_TRUE(FailedWith(PromoteUnforced("far"), Fault::kRefused, "it was removed"));
+    Promote("far");
   }
 };
 

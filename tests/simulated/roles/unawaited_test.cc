@@ -5,6 +5,7 @@
 
 #include "cli/operate/peers.h"
 #include "mirror/awaited_word.h"
+#include "testkit/fakes/test_errors.h"
 #include "testkit/simulator/console.h"
 #include "testkit/simulator/operator.h"
 #include "testkit/simulator/scenario.h"
@@ -105,6 +106,17 @@ TEST_F(TwoStandbys, AskingSitesThatAreGoneAddsNoWait) {
   const Instant began = Now();
   EXPECT_EQ(Objection(far), "");
   EXPECT_LT(Now() - began, 2 * SwapWord::kPatience);
+}
+
+TEST_F(TwoStandbys, APauseThatFailsAfterItsCommitSaysThatItStands) {
+  scenario.intercept = [](const Scenario::Message& message) {
+    return Scenario::Fate{.lost = message.method == DescribeLog::kMethod};
+  };
+  Console console(primary);
+  EXPECT_TRUE(scenario.Attempt(SetPeerPaused(console, "nobody", true)).Is(Fault::kNotFound));
+  EXPECT_TRUE(FailedWith(scenario.Attempt(SetPeerPaused(console, "far", true)),
+                         Fault::kUnknownOutcome, "the pause of far is recorded"));
+  EXPECT_FALSE(Awaits(primary.view().settings, "far"));
 }
 
 class BehindARelay : public TwoStandbys {
