@@ -1,7 +1,9 @@
 // The background scrub of whole clusters.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "node/log_messages.h"
 #include "storage/blocks/copy_files.h"
 #include "storage/repair/messages.h"
 #include "testkit/simulator/scenario.h"
@@ -74,6 +76,34 @@ TEST(Scrub, ABadSectorPastTheEndOfAnExtentIsNoDamage) {
   ASSERT_GT(drive.Files().at(path), extent.length + 4 * kKiB);
   drive.BreakSector(path, drive.Files().at(path) - 1);
   scenario.Finish();
+}
+
+TEST(OpenBug, DamageThatWasFoundIsForgottenWhenItsLogMoves) {
+  Plan plan = KeepingSite();
+  plan.options.repair.scrub_period = 240h;
+  Scenario scenario(InOwnStripes(plan));
+  Site& site = scenario.primary();
+  scenario.Write(40);
+  auto directory = scenario.Attempt(ReadDirectory(site, kLog));
+  Extent extent = directory->state.extents.First().value();
+  while (extent.id.kind != StreamKind::kLog || extent.length < kKiB) {
+    extent = directory->state.extents.After(extent.id).value();
+  }
+  site.node(extent.holders[0].node).machine.drive().FlipBit(PathOf(extent.holders[0].copy), 100);
+  bool is_found = false;
+  scenario.intercept = [&](const Scenario::Message& message) {
+    const bool mends = message.method == RebuildCopies::kMethod;
+    is_found |= mends;
+    return Scenario::Fate{.lost = mends};
+  };
+  std::ignore = scenario.Attempt(site.CallOwner(kLog, ScrubLog{kLog}));
+  ASSERT_TRUE(scenario.RunUntil([&] { return is_found; }, 1min));
+  scenario.Owner(site).machine.Crash();
+  scenario.intercept = nullptr;
+  site.BootStopped();
+  scenario.RunFor(2min);
+  const auto audited = scenario.Attempt(AuditStorage(site, kLog));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(audited.ok()) << audited.error().what(), "lacks a block");
 }
 
 }  // namespace
