@@ -10,6 +10,8 @@
 
 **Test** `Promote.IsOrderedByTheLogsTimeAndNotByItsSitesClocks`.
 
-**What remains** A site whose machines have all booted, and that has heard from nobody since, must guess the outage from its date. It sees the same whether its clocks are fast or the outage was long.
+**Wrong guesses** At first a gap counted by the dates only until it was settled. A model testing the fix settled one as too short, which put a standby that had heard of it behind one that had not. The gaps now count for at least what the primary's dates make them.
+
+**What remains** After an outage, a step of the primary's date that only one standby has seen can misorder the two. A site whose machines have all booted, and that has heard from nobody since, must guess the outage from its date. It sees the same whether its clocks are fast or the outage was long.
 
 **Cost** Two more fields in a log's description.

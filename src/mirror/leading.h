@@ -23,7 +23,8 @@ struct LivePrimary {
   Added<HandOver> hand_over;
   Added<bool>
       is_unsettled;  // A cluster on the way answers, but its log is between owners or roles.
-  HARBOR_FIELDS(name, ships_to_asker, ignores_asker, hand_over, is_unsettled);
+  Added<bool> has_paused_asker;
+  HARBOR_FIELDS(name, ships_to_asker, ignores_asker, hand_over, is_unsettled, has_paused_asker);
 };
 
 // Whether the callee ships at the moment does not matter. One that is no primary passes it on.

@@ -11,7 +11,9 @@ constexpr Duration kAskAgain = 2s;
 }  // namespace
 
 Sources::Sources(OpenLog& open_log)
-    : open_log_(open_log), scope_(open_log.context.CloseOnError()) {}
+    : open_log_(open_log),
+      demotions_(open_log.state().settings.demotions),
+      scope_(open_log.context.CloseOnError()) {}
 
 void Sources::NoteCall(ClusterId id, Origin source) {
   if (!source.name.empty() && known_.size() < kMaxSources) known_[id] = std::move(source);
@@ -43,24 +45,26 @@ Task<> Sources::AskPrimary() {
   if (primary.ships_to_asker) {
     word.ships_here = *primary.ships_to_asker ? Truth::kYes : Truth::kNo;
   }
+  word.is_paused = primary.has_paused_asker.value_or(false);
   word_ = word;
   asking_ = false;
 }
 
-void Sources::RequireMayFill(ClusterId id) {
+void Sources::RequireMayFill(ClusterId id, Position end) {
   const DirectoryState& state = open_log_.state();
   const Settings& settings = state.settings;
+  if (std::exchange(demotions_, settings.demotions) != settings.demotions) rejoined_at_ = end;
+  if (end != 0 && end != rejoined_at_) return;
   const bool knows_primary = !settings.leader.empty() && settings.leader != settings.name;
   if (!knows_primary || IsPrimary(id)) return;
   const Truth ships_here = PrimaryShipsHere();
   if (ships_here == Truth::kNo) return;
-  // After `rejoin` the primary is known to ship here. Any other copy may be needed just because the
+  // After a reseed the primary is known to ship here. Any other copy may be needed just because the
   // primary is gone, so it goes on once that has been asked in vain.
-  const bool was_rejoined = settings.demotions > 0 && !state.accepted_end;
+  const bool was_reseeded = end == 0 && settings.demotions > 0 && !state.accepted_end;
   const bool has_asked = word_.asked_at != Instant::min();
-  if (ships_here == Truth::kUnknown && has_asked && !was_rejoined) return;
-  Fail(Fault::kUnavailable, "the peer waits for its first copy from the primary, {}",
-       settings.leader);
+  if (ships_here == Truth::kUnknown && has_asked && !was_reseeded) return;
+  Fail(Fault::kUnavailable, "the peer waits for the primary, {}, to ship first", settings.leader);
 }
 
 void Sources::NoteShipment(ClusterId id) {
@@ -74,7 +78,7 @@ void Sources::NoteShipment(ClusterId id) {
   if (!IsPrimary(id)) {
     if (Now() < origin_shipped_at_ + kQuietOrigin) return;
     // A primary that is silent is the one for which a promotion must keep the log.
-    if (IsPrimary(origin) && PrimaryShipsHere() != Truth::kNo) return;
+    if (IsPrimary(origin) && (PrimaryShipsHere() != Truth::kNo || word_.is_paused)) return;
   }
   if (!std::exchange(recording_, true)) scope_.Spawn(RecordOrigin(id));
 }

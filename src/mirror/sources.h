@@ -10,7 +10,8 @@ namespace harbor {
 //
 // 1. While the primary ships here, no other source fills the log when it is empty. The primary
 //    counts on this cluster for what it has confirmed, and a relay may be behind by any amount.
-// 2. The log's origin is the primary while that ships here, and otherwise a source that does.
+//    Nor does one go first after a `rejoin`, since it may hold the fork that was dropped.
+// 2. The log's origin is the primary while this is its peer, and otherwise a source that ships.
 class Sources {
  public:
   explicit Sources(OpenLog& open_log);
@@ -18,8 +19,8 @@ class Sources {
   void NoteCall(ClusterId id, Origin source);
   // Its entries follow the log, whether or not they are new.
   void NoteShipment(ClusterId id);
-  // For an empty log. Throws kUnavailable if it must wait for the primary.
-  void RequireMayFill(ClusterId id);
+  // For new entries or rows. Throws kUnavailable if a log that ends at `end` awaits the primary's.
+  void RequireMayFill(ClusterId id, Position end = 0);
 
   // What the log records when that source begins a term or a seed.
   Origin OriginAfter(ClusterId id, const Filter& filter) const;
@@ -32,6 +33,7 @@ class Sources {
     Truth ships_here = Truth::kUnknown;
     Instant asked_at = Instant::min();
     uint64_t demotions = 0;
+    bool is_paused = false;
   };
 
   bool IsPrimary(const std::string& name) const;
@@ -43,7 +45,9 @@ class Sources {
   OpenLog& open_log_;
   std::map<ClusterId, Origin> known_;
   Instant origin_shipped_at_ = Now();
-  Word word_;  // Of the primary.
+  uint64_t demotions_;
+  Position rejoined_at_ = 0;  // Where the last of those left the log, if this owner saw it.
+  Word word_;                 // Of the primary.
   bool asking_ = false;
   bool recording_ = false;
   Scope scope_;

@@ -24,7 +24,8 @@ LivePrimary AnswerAsPrimary(Cluster& cluster, ClusterId asker) {
   const bool is_peer = peer != own.peers.end();
   return {.name = own.name,
           .ships_to_asker = is_peer && !peer->paused,
-          .ignores_asker = is_peer && cluster.network().IsReceiver(peer->name)};
+          .ignores_asker = is_peer && cluster.network().IsReceiver(peer->name),
+          .has_paused_asker = is_peer && peer->paused};
 }
 
 Task<LivePrimary> OnIsLeading(Cluster& cluster, LogHost& host, IsLeading request) {

@@ -158,7 +158,7 @@ Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed) {
   const std::vector<LogDescription> ours = co_await site.DescribeLogs();
   const std::vector<LogDescription> theirs = co_await primary.DescribeLogs();
   NoteCopies(ours, out);
-  Rejoined rejoined;
+  Rejoined rejoined{.held = FilterOfCopy(ours, theirs)};
   std::vector<ForkedLog> forked;
   std::vector<Position> exported_after;
   std::vector<Position> kept;

@@ -11,6 +11,7 @@ struct Rejoined {
   };
 
   std::vector<Log> logs;
+  Filter held;  // The keys that the cluster had.
   uint64_t exported = 0;
   uint64_t rows = 0;  // Exported as well, where a log no longer held the writes.
 };

@@ -49,6 +49,8 @@ Task<bool> Site::IsEtcdOld() {
     co_await Refresh();
     const Truth is_old = co_await FindWhetherEtcdIsOld(network_, meta_, view_, limit);
     if (is_old != Truth::kUnknown) co_return is_old == Truth::kYes;
+    // Such nodes could never answer.
+    RequireUpgraded(view_);
     if (is_last_try) Fail(Fault::kUnavailable, "no node of {} answers", name_);
     co_await Sleep(kRetryPause);
   }

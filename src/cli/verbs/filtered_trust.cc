@@ -13,21 +13,24 @@ bool GetsEveryKey(const Settings& own, const Peer& peer) {
 
 }  // namespace
 
-void TrustAsFilterAllows(const Config& config, const Settings& own, const Peer& peer) {
-  if (GetsEveryKey(own, peer)) return RestoreTrustIfWhole(config, own, peer);
+void TrustAsFilterAllows(const Config& config, const Settings& own, const Peer& peer,
+                         std::FILE* out) {
+  if (GetsEveryKey(own, peer)) return RestoreTrustIfWhole(config, own, peer, out);
   const bool has_led = peer.name == own.leader || std::ranges::count(own.primaries, peer.name) > 0;
   if (has_led || RightOf(config, peer.name) != PeerRight::kByDefault) return;
   SetRight(config, peer.name, PeerRight::kFiltered);
   fmt::print(
+      out,
       "{0} gets only some keys, so {1} trusts it only to receive: promoting it will not stop {1}. "
       "Deploy the TLS folder of {1}.\n",
       peer.name, own.name);
 }
 
-void RestoreTrustIfWhole(const Config& config, const Settings& own, const Peer& peer) {
+void RestoreTrustIfWhole(const Config& config, const Settings& own, const Peer& peer,
+                         std::FILE* out) {
   if (!GetsEveryKey(own, peer) || RightOf(config, peer.name) != PeerRight::kFiltered) return;
   SetRight(config, peer.name, PeerRight::kByDefault);
-  fmt::print("{0} gets every key, so it may now succeed {1}. Deploy the TLS folder of {1}.\n",
+  fmt::print(out, "{0} gets every key, so it may now succeed {1}. Deploy the TLS folder of {1}.\n",
              peer.name, own.name);
 }
 

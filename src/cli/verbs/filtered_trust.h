@@ -7,9 +7,11 @@
 
 namespace harbor {
 
-// For a peer that is being added, and whose copy is known to hold no more than its filter keeps.
-void TrustAsFilterAllows(const Config& config, const Settings& own, const Peer& peer);
+// For a peer that is added or rejoins, and whose copy holds no more than its filter keeps.
+void TrustAsFilterAllows(const Config& config, const Settings& own, const Peer& peer,
+                         std::FILE* out = stdout);
 // For a new filter. A narrower one changes nothing, since the copy keeps its keys.
-void RestoreTrustIfWhole(const Config& config, const Settings& own, const Peer& peer);
+void RestoreTrustIfWhole(const Config& config, const Settings& own, const Peer& peer,
+                         std::FILE* out = stdout);
 
 }  // namespace harbor

@@ -249,9 +249,11 @@ int64_t LogClock::AgeMs(WallMs time_ms) const {
 
 WallMs LogClock::TimeWithGaps() const {
   const Gaps& gaps = LastTerm().gaps;
-  const OpenGaps open = gaps.Unmeasured(LastTerm().AheadOfDate()).value_or(OpenGaps{});
-  return LikelyNow() + gaps.forgotten_ms + gaps.MeasuredAfter(0) +
-         std::max<int64_t>(open.by_date_ms, 0);
+  // A site may not have heard that a gap was settled as shorter than the dates make it.
+  const int64_t by_dates_ms =
+      gaps.remembered.empty() ? 0
+                              : gaps.remembered.front().ahead_of_date_ms - LastTerm().AheadOfDate();
+  return LikelyNow() + gaps.forgotten_ms + std::max(gaps.MeasuredAfter(0), by_dates_ms);
 }
 
 std::optional<int64_t> LogClock::StalenessMs() const {

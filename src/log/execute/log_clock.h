@@ -39,8 +39,7 @@ class LogClock {
   // The age of the last entry, unless nothing tells it.
   std::optional<int64_t> StalenessMs() const;
 
-  // The log's time with all of its gaps, on which sites agree whatever their wall clocks say. The
-  // dates stand in only for what no monotonic clock has measured.
+  // The log's time with all of its gaps, on which standbys agree whatever their own clocks say.
   WallMs TimeWithGaps() const;
   // False on a standby that has not heard the log's time since its site booted.
   bool KnowsTime() const;

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "cli/operate/promote.h"
-#include "testkit/simulator/scenario.h"
+#include "testkit/simulator/clocks_fixture.h"
 
 namespace harbor::simulate {
 namespace {
@@ -41,6 +41,28 @@ TEST(Promote, IsOrderedByTheLogsTimeAndNotByItsSitesClocks) {
       EXPECT_TRUE(reign.Supersedes(std::exchange(earlier, reign))) << name;
     }
   }
+}
+
+TEST(Promote, IsOrderedRightlyThoughOnlyOneStandbyHeardThatAnOutageWasSettled) {
+  Clocks clocks(MakePlan(Topology::kFanOut));
+  for (Site& site : clocks.sites()) {
+    Clocks::Stop(site, /*new_boot=*/true);
+  }
+  clocks.RunFor(1min);
+  for (Site& site : clocks.sites()) {
+    site.BootStopped();
+  }
+  clocks.AwaitWatermark(clocks.Write());
+  clocks.RunFor(3s);
+  clocks.world().fabric().Cut("primary", "dr");
+  ASSERT_TRUE(clocks.SettleOutage(clocks.primary(), 1000).ok());
+  clocks.AwaitWatermark(clocks.Write(), "far");
+  const auto reign_of = [&](Site& site) {
+    return clocks.Attempt(PlanPromotion(site, site.admin()))->reign;
+  };
+  const Reign earlier = reign_of(clocks.dr());
+  clocks.RunFor(5s);
+  EXPECT_TRUE(reign_of(clocks.site("far")).Supersedes(earlier));
 }
 
 }  // namespace

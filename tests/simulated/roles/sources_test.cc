@@ -4,7 +4,7 @@
 
 #include "mirror/messages.h"
 #include "testkit/simulator/crowd.h"
-#include "testkit/simulator/scenario.h"
+#include "testkit/simulator/lost_extents.h"
 
 namespace harbor::simulate {
 namespace {
@@ -25,13 +25,13 @@ class TwoSources : public testing::Test {
   }
 
   // Afterwards no data from the primary arrives.
-  void ReseedFar() {
+  void RejoinFar(bool reseed) {
     scenario_.intercept = [](const Scenario::Message& message) {
       const bool is_data = IsOfBatch(message) || message.method == SeedRows::kMethod;
       return Scenario::Fate{.lost = is_data && message.from.site == "primary" &&
                                     message.to.site == "far"};
     };
-    ASSERT_TRUE(crowd_.Run(crowd_.Rejoin(far_, primary_, /*reseed=*/true)).ok());
+    ASSERT_TRUE(crowd_.Run(crowd_.Rejoin(far_, primary_, reseed)).ok());
   }
 
   Scenario scenario_{MakePlan(Topology::kChain, {1, 2})};
@@ -42,7 +42,7 @@ class TwoSources : public testing::Test {
 
 TEST_F(TwoSources, AStaleStandbyDoesNotFillAReseedEvenIfThePrimaryIsSilent) {
   Remove(primary_, "dr");
-  ReseedFar();
+  RejoinFar(/*reseed=*/true);
   scenario_.RunFor(20s);
   EXPECT_EQ(scenario_.Status(far_).last, 0);
   scenario_.world().fabric().Cut("primary", "far");
@@ -55,7 +55,7 @@ TEST_F(TwoSources, AStaleStandbyDoesNotFillAReseedEvenIfThePrimaryIsSilent) {
 }
 
 TEST_F(TwoSources, AStandbyFillsAReseedThatThePrimaryHasLeftToIt) {
-  ReseedFar();
+  RejoinFar(/*reseed=*/true);
   Remove(primary_, "far");
   const Position last = scenario_.Status(primary_).last;
   scenario_.Await("the copy", [&] { return scenario_.Status(far_).last >= last; });
@@ -63,7 +63,7 @@ TEST_F(TwoSources, AStandbyFillsAReseedThatThePrimaryHasLeftToIt) {
 }
 
 TEST_F(TwoSources, APromotedStandbyFillsAReseed) {
-  ReseedFar();
+  RejoinFar(/*reseed=*/true);
   ASSERT_TRUE(crowd_.Run(crowd_.Promote(scenario_.dr(), /*force=*/true)).ok());
   const Position last = scenario_.Status(scenario_.dr()).last;
   scenario_.Await("the copy", [&] { return scenario_.Status(far_).last >= last; });
@@ -80,7 +80,10 @@ TEST_F(TwoSources, APromotionKeepsTheLogForThePrimaryThoughOnlyTheStandbyShipped
   crowd_.Finish();
 }
 
-TEST_F(TwoSources, TheSourceThatIsShownIsOneThatShips) {
+TEST_F(TwoSources, TheSourceIsThePrimaryUntilThatRemovesThePeer) {
+  EXPECT_EQ(scenario_.Status(far_).source, "primary");
+  primary_.ChangeSettings([](Settings& own) { own.peers.back().paused = true; });
+  scenario_.RunFor(20s);
   EXPECT_EQ(scenario_.Status(far_).source, "primary");
   Remove(primary_, "far");
   scenario_.RunFor(20s);
