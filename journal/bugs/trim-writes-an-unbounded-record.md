@@ -11,6 +11,7 @@ On `rs(10,4)`, a power cut during a record of over 1,400 KiB, with four nodes le
 A larger record can only be one of moved batches, so a takeover may do without it: either it was committed, or the records that it copies are still there. For the same reason a torn record's moved batches are no longer withheld.
 
 Bounding alone would have been worse than the bug. A stuck log's batches would then fill more than eight extents, and be moved twice a second for ever. So a stream may now be twice as long as what it holds.
+That rule alone kept a few stuck batches for seconds too long, which an older test caught. They are now moved as soon as they are under an eighth of the extents that they keep.
 
 **The other limits** By reading: a log's own torn stripe is already left out of etcd if it is large, and a directory is cut into stripes of 1 MiB. A lander did not check the size of its own site's batches, and now does.
 Its answer to a collection is bounded by 16 MiB for each log, but a takeover in the middle of a trim doubled the batches; answers now drop repeats.

@@ -19,6 +19,8 @@ constexpr size_t kUsualSealedExtents = 8;
 // But a stream may be this many times as long as what it holds. To make it shorter, a lander would
 // move pieces that are about to be freed, or move the same ones for ever.
 constexpr size_t kLengthPerHeldByte = 2;
+// It may keep no run of extents for the sake of less than this part of them.
+constexpr size_t kSparseDivisor = 8;
 // Less than this part of an extent, such as idle logs' heartbeats, is not worth keeping more for.
 constexpr size_t kFewSealedExtents = 2;
 constexpr size_t kLeftoverDivisor = 128;
@@ -250,6 +252,8 @@ Task<> Lander::RemindOwners() {
 }
 
 Position Lander::LastRecordToMove() const {
+  const std::deque<Segment>& segments = state().segments;
+  if (segments.size() <= kFewSealedExtents) return 0;
   const size_t extent_bytes = context.options.extent_bytes;
   // A short one costs a takeover a read all the same.
   const auto length_of = [&](const Segment& segment) {
@@ -257,18 +261,25 @@ Position Lander::LastRecordToMove() const {
                             std::min(extent_bytes, kMaxRecordBytes));
   };
   size_t length = 0;
-  for (const Segment& segment : state().segments) {
+  std::vector<Position> lasts;
+  for (const Segment& segment : segments) {
     length += length_of(segment);
+    lasts.push_back(segment.last);
   }
+  const std::vector<size_t> held = hold_.ChunkBytesIn(lasts);
   Position last = 0;
-  size_t left = state().segments.size();
-  for (const Segment& segment : state().segments) {
-    if (left <= kFewSealedExtents) break;
-    const bool is_long = left > kUsualSealedExtents && length > kLengthPerHeldByte * hold_.bytes();
-    if (!is_long && hold_.ChunkBytesThrough(segment.last) > extent_bytes / kLeftoverDivisor) break;
-    last = segment.last;
-    length -= length_of(segment);
-    --left;
+  size_t freed = 0;
+  size_t moved = 0;
+  for (size_t i = 0; i + kFewSealedExtents < segments.size(); ++i) {
+    const bool is_long = length - freed > kLengthPerHeldByte * hold_.bytes();
+    freed += length_of(segments[i]);
+    moved += held[i];
+    // Pieces before an extent that is all stored are likelier to be stuck than young.
+    const bool is_sparse = held[i] == 0 && moved <= freed / kSparseDivisor;
+    const bool has_many = segments.size() - i > kUsualSealedExtents;
+    if (moved <= extent_bytes / kLeftoverDivisor || (has_many && (is_long || is_sparse))) {
+      last = lasts[i];
+    }
   }
   return last;
 }

@@ -139,11 +139,12 @@ bool LandingHold::Has(const Piece& piece) const {
          });
 }
 
-size_t LandingHold::ChunkBytesThrough(Position record) const {
-  size_t bytes = 0;
+std::vector<size_t> LandingHold::ChunkBytesIn(const std::vector<Position>& lasts) const {
+  std::vector<size_t> bytes(lasts.size());
   for (const auto& [id, log] : logs_) {
     for (const Held& held : log.pieces) {
-      if (held.record <= record) bytes += held.piece.chunk.bytes.size();
+      const auto last = std::ranges::lower_bound(lasts, held.record);
+      if (last != lasts.end()) bytes[last - lasts.begin()] += held.piece.chunk.bytes.size();
     }
   }
   return bytes;

@@ -39,7 +39,8 @@ class LandingHold {
   size_t RawBytesOf(LogId log) const;
   std::optional<Position> OldestRecord() const;
   bool Has(const Piece& piece) const;
-  size_t ChunkBytesThrough(Position record) const;
+  // What is held of each stretch of records, given the last of each in order.
+  std::vector<size_t> ChunkBytesIn(const std::vector<Position>& lasts) const;
   // Yields one record's worth of the pieces in records through `through`, and counts them as being
   // in `record`. Until that is committed, OldestRecord must not be acted on.
   std::vector<Piece> MoveSome(Position through, Position record);
