@@ -10,4 +10,4 @@
 
 **Test** `test_no_pause_outlives_a_change_of_roles`, `WordOfAPrimary.HasNoPauseFromBeforeItsReign`, and `PAUSE_STAYS` in `awaiting.pml`.
 
-**Cost** A peer that is still down must be paused again after a change of roles.
+**Cost** A peer that is still down must be paused again after a change of roles. `switchover` names it.

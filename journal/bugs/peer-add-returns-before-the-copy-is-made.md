@@ -10,4 +10,4 @@
 
 **Test** `test_peer_add_waits_for_a_first_copy_that_is_sent_as_entries`.
 
-**Cost** None.
+**Cost** None. At first the longer wait never ended if the cluster was deposed meanwhile, as a model found: see `test_peer_add_ends_when_its_cluster_is_deposed`.

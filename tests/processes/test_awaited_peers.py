@@ -2,6 +2,7 @@
 
 import json
 import os
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -52,6 +53,17 @@ def test_peer_add_waits_for_a_first_copy_that_is_sent_as_entries(east, west):
     assert west.client().pipeline([("EXISTS", key) for key in keys]) == [1] * len(keys)
 
 
+def test_peer_add_ends_when_its_cluster_is_deposed(init_site, east, west):
+    small_site(init_site, "third")
+    east.client().pipeline([("SET", f"k{i}", os.urandom(100_000)) for i in range(60)])
+    east.run("peer", "add", "west")
+    with ThreadPoolExecutor() as pool:
+        adding = pool.submit(east.run, "peer", "add", "third", "--rate", "1KiB/s", expect=1)
+        wait_until(lambda: "third" in east.run("peer", "list").stdout)
+        west.run("promote", "--yes", "--force")
+        assert "was deposed" in adding.result().stderr
+
+
 def test_no_pause_outlives_a_change_of_roles(init_site, east, west):
     small_site(init_site, "third")
     east.run("peer", "add", "west")
@@ -59,7 +71,7 @@ def test_no_pause_outlives_a_change_of_roles(init_site, east, west):
         site.run("peer", "add", "third")
     for site in (east, west):
         site.run("peer", "pause", "third")
-    east.run("switchover", "--to", "west")
+    assert "pause of third has ended" in east.run("switchover", "--to", "west").stderr
     for site in (east, west):
         peers = json.loads(site.run("peer", "list", "--json").stdout)
         assert [peer["paused"] for peer in peers] == [False, False]

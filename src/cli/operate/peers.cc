@@ -123,11 +123,14 @@ Task<ClusterId> CheckPeer(Site& site, Network& link, Peer peer, bool force) {
   co_return found.id;
 }
 
-Task<std::string> AddPeer(Site& site, Peer peer, bool force) {
+Task<std::string> AddPeer(Site& site, Peer peer, bool force, std::function<void(Peer&)> options) {
   peer.id = co_await CheckPeer(site, site.network(), peer, force);
-  const auto add = [&peer](Settings& settings) {
+  const auto add = [&](Settings& settings) {
     if (settings.FindPeer(peer.name) == nullptr) settings.peers.push_back(peer);
-    Named(settings, peer.name) = peer;
+    Peer& entry = Named(settings, peer.name);
+    entry.id = peer.id;
+    entry.addresses = peer.addresses;
+    if (options) options(entry);
   };
   std::string obstacle;
   co_await RecordAndAwait(site, WordsOfAdding(peer.name), add,

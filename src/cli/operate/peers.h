@@ -7,7 +7,9 @@ namespace harbor {
 
 // Checks that `peer` is another cluster of this shape that holds no other data, and starts shipping
 // to it. An empty one is seeded. Yields why it must rejoin first, or nothing. Safe to run again.
-Task<std::string> AddPeer(Site& site, Peer peer, bool force = false);
+// Of a peer that is known, it changes only the id, the addresses and what `options` does.
+Task<std::string> AddPeer(Site& site, Peer peer, bool force = false,
+                          std::function<void(Peer&)> options = {});
 ChangeWords WordsOfAdding(const std::string& name);
 // All of AddPeer's refusals, which change nothing. Calls the peer through `link`, and yields its
 // id. `force` lets the two meet even if that deposes the peer's primary.

@@ -84,6 +84,10 @@ Task<> WaitForFirstCopy(Admin& admin, std::string name) {
     if (std::exchange(sent_before, sent) != sent) moved_at = Now();
     const uint32_t logs = admin.view().settings.logs;
     if (mirrored.size() == logs) co_return;
+    if (admin.view().settings.role.Is<roles::Deposed>()) {
+      Fail(Fault::kUnavailable,
+           "{} is a peer now, but this cluster was deposed before its first copy was whole", name);
+    }
     progress.Show(fmt::format("{} of {} logs, {} sent{}", mirrored.size(), logs,
                               SizeText(static_cast<double>(sent)), problem));
     co_await Sleep(kSeedPollInterval);
@@ -120,8 +124,6 @@ class Add : public PeerVerb {
     // What was set for a known peer stays, unless an option changes it.
     if (const Peer* known = admin.view().settings.FindPeer(peer.name)) {
       peer.filter = known->filter;
-      peer.bytes_per_second = known->bytes_per_second;
-      peer.paused = known->paused;
     }
     options_.ApplyTo(peer);
     std::optional<TrustTrial> trust;
@@ -135,12 +137,14 @@ class Add : public PeerVerb {
     }
     std::string obstacle;
     try {
-      obstacle = admin.Run(AddPeer(admin.site(), peer, force_));
+      obstacle = admin.Run(
+          AddPeer(admin.site(), peer, force_, [this](Peer& entry) { options_.ApplyTo(entry); }));
     } catch (const Error& error) {
       if (trust && error.fault() == Fault::kRefused) trust->Withdraw();
       throw;
     }
     if (trust) trust->Confirm();
+    if (const Peer* stored = admin.view().settings.FindPeer(peer.name)) peer = *stored;
     TrustAsFilterAllows(admin.config(), admin.view().settings, peer);
     if (!obstacle.empty()) {
       Fail(Fault::kRefused,

@@ -205,6 +205,17 @@ class PromoteVerb : public Verb {
   std::optional<Rival> rival_;
 };
 
+// Confirming users get only errors if one of them is still down.
+void NameResumedPeers(const Settings& before, const Settings& now) {
+  for (const Peer& peer : before.peers) {
+    if (!peer.paused || !Awaits(now, peer.name)) continue;
+    fmt::print(
+        stderr,
+        "The pause of {0} has ended. If it is still down, run `harbor peer pause {0}` on {1}.\n",
+        peer.name, now.name);
+  }
+}
+
 class SwitchoverVerb : public Verb {
  public:
   void Declare(CLI::App& app) override {
@@ -216,6 +227,8 @@ class SwitchoverVerb : public Verb {
   int Run() override {
     Admin admin(path_);
     const auto to = to_.Open(admin.config());
+    admin.Run(to->site().Refresh());
+    const Settings heir_before = to->site().settings();
     int64_t paused_ms = 0;
     {
       Progress progress("switchover");
@@ -229,6 +242,7 @@ class SwitchoverVerb : public Verb {
       fmt::print("{} is the primary and {} is its standby. Writes were paused for {}.\n",
                  to_.name(), admin.config().name(), SpanText(paused_ms));
     }
+    NameResumedPeers(heir_before, to->site().settings());
     return kExitSuccess;
   }
 

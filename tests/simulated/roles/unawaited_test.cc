@@ -119,6 +119,14 @@ TEST_F(TwoStandbys, APauseThatFailsAfterItsCommitSaysThatItStands) {
   EXPECT_FALSE(Awaits(primary.view().settings, "far"));
 }
 
+TEST_F(TwoStandbys, APeerAddThatBeganDuringAPauseDoesNotBringItBack) {
+  SetPaused(true);
+  const Peer as_first_read = *primary.view().settings.FindPeer("far");
+  SetPaused(false);
+  user.Complete("peer add", [&] { return user.AddPeer(primary, as_first_read); });
+  EXPECT_TRUE(Awaits(primary.view().settings, "far"));
+}
+
 class BehindARelay : public TwoStandbys {
  protected:
   BehindARelay() : TwoStandbys(Topology::kChain) {}
