@@ -34,12 +34,14 @@ class Agent {
   Task<> RunOnce() { return FirstOf(CopyAll(), KeepSaving()); }
   Task<> Follow() { return FirstOf(KeepCopyingBases(), KeepCopyingEntries(), KeepSaving()); }
 
-  // Whether a restore would pass over what this has stored, for what others have done meanwhile.
+  // Whether a restore would pass over what this has stored, for another agent's chain or a broken
+  // one.
   bool IsOvertakenIn(const BackupContents& contents) const {
     const auto is_overtaken = [&](LogId log) {
       const Chain* own = Growing(log);
       const Chain* furthest = contents.Furthest(log);
       return own == nullptr || furthest == nullptr || furthest->Outranks(*own) ||
+             (furthest->began != own->began && contents.broken.contains({log, furthest->began})) ||
              !contents.chains.at(log).contains(own->began);
     };
     return !LogsWhere(is_overtaken).empty();
@@ -178,8 +180,9 @@ class Agent {
     LogIfFailed(co_await CopyEntries());
     for (Instant look_at = Now() + every_;; co_await Sleep(every_)) {
       if (const Instant began = Now(); began >= look_at) {
-        co_await writer_.SaveAndLook();
+        // In this order, it also gets past the loss of its own newest manifest.
         co_await writer_.EndBrokenChains();
+        co_await writer_.SaveAndLook();
         look_at = Now() + 20 * (Now() - began);  // A large backup takes long to list.
       }
       if (!NeedingBases().empty()) {

@@ -90,6 +90,18 @@ void ChainCopier::NoteNothingNew(LogId log, Chain chain, Instant asked_at) {
   if (chain.is_still || asked_at < since + kStillness || !IsAsItWas(log, chain)) return;
   chain.is_still = true;
   writer_.Change(log, chain);
+  doubted_in_.reset();
+}
+
+// Once one log has moved, the others must be seen to stand still again. Otherwise their ends might
+// be those of an earlier stop.
+void ChainCopier::DoubtStillness() {
+  if (std::exchange(doubted_in_, writer_.round()) == writer_.round()) return;
+  for (const auto& [log, chains] : writer_.chains()) {
+    for (Chain chain : std::views::values(chains)) {
+      if (std::exchange(chain.is_still, false)) writer_.Change(log, chain);
+    }
+  }
 }
 
 // A site that is down is not waited for once for each of its logs.
@@ -175,6 +187,7 @@ Task<> ChainCopier::Grow(LogId log, RoundId began) {
     chain.Reach(read->term, last);
     if (chain.dating && chain.dating->steps.size() > kMostSteps) chain.dating.reset();
     chain.is_still = false;
+    DoubtStillness();
     chain.level = std::max(chain.level, read->level);
     writer_.Add(log, std::move(chain), part, std::move(terms));
   }

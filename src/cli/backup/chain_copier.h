@@ -38,6 +38,7 @@ class ChainCopier {
   // False if another task or agent has moved it on.
   bool IsAsItWas(LogId log, const Chain& chain) const;
   void End(LogId log, Chain chain, const Error& why);
+  void DoubtStillness();
   void NoteNothingNew(LogId log, Chain chain, Instant asked_at);
   template <class T>
   Task<NewPart> Prepare(T contents, Applied last);
@@ -49,6 +50,7 @@ class ChainCopier {
   Transfer& progress_;
   Settling settling_;
   Pace pace_;
+  std::optional<RoundId> doubted_in_;  // Unless a log has been found still since.
   Instant impatient_until_ = Instant::min();
   std::map<LogId, std::pair<LogPoint, Instant>> ends_;  // Where a log was seen to end, and since.
   std::map<LogId, Reign> checked_;  // That of its chains when EndWidened last asked.

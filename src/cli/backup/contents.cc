@@ -7,6 +7,8 @@ namespace {
 
 // Logs that lose their source together end within a heartbeat and their lag of each other.
 constexpr int64_t kTogetherMs = 60'000;
+// Several agents may have seen different stops. Those lie further apart than this.
+constexpr int64_t kSurelyTogetherMs = 2000;
 
 auto ProgressOf(const Chain& chain) {
   return std::tuple(chain.IsWhole(), RankOfEnd(chain), chain.base.next_row.empty(),
@@ -17,7 +19,8 @@ auto ProgressOf(const Chain& chain) {
 std::vector<DateSpan> SpansOf(const BackupContents& contents, LogId log) {
   std::vector<DateSpan> spans;
   for (const auto& [began, chain] : contents.chains.at(log)) {
-    if (contents.widenings.contains({log, began})) continue;
+    if (contents.widenings.contains({log, began}) || contents.broken.contains({log, began}))
+      continue;
     std::ranges::copy(chain.Spans(), std::back_inserter(spans));
   }
   std::ranges::sort(spans, {}, &DateSpan::from_ms);
@@ -104,7 +107,9 @@ std::optional<DateSpan> BackupContents::Ends() const {
 
 bool BackupContents::HasStopped() const {
   const std::optional<DateSpan> ends = Ends();
-  return ends && ends->through_ms - ends->from_ms <= kTogetherMs && StandStill(chains);
+  return ends &&
+         ends->through_ms - ends->from_ms <= (has_one_witness ? kTogetherMs : kSurelyTogetherMs) &&
+         StandStill(chains);
 }
 
 const Chain* BackupContents::Furthest(LogId log) const {
@@ -202,6 +207,7 @@ Task<> ReadChainsThrough(ObjectStore& store, RoundId last, BackupContents& conte
     if (round > last || round.stamp <= covered[round.run]) continue;
     const BackupManifest manifest = co_await ReadManifestOf(store, contents, round);
     if (!contents.source) contents.source = manifest.source;
+    contents.has_one_witness = contents.chains.empty() && round.logs.size() == manifest.source.logs;
     MergeChains(contents.chains, manifest.chains, round.logs);
     NoteCovered(covered, manifest);
   }
@@ -210,7 +216,8 @@ Task<> ReadChainsThrough(ObjectStore& store, RoundId last, BackupContents& conte
 
 Task<BackupContents> ReadContents(ObjectStore& store) {
   BackupIndex index = co_await ReadIndex(store);
-  BackupContents contents{.widenings = std::move(index.widenings)};
+  BackupContents contents{.widenings = std::move(index.widenings),
+                          .broken = std::move(index.broken)};
   for (const RoundId& round : std::views::keys(index.sealed)) {
     contents.rounds.insert(round);
   }

@@ -12,6 +12,8 @@ struct BackupContents {
   std::vector<std::string> prunings;  // The objects that those are from.
   std::set<RoundId> rounds;           // All that have a manifest or a seal, unless pruned.
   Widenings widenings;
+  std::set<ChainId> broken;     // As in the index.
+  bool has_one_witness = true;  // The chains are as one agent of all logs saw them.
 
   // When every log has a whole chain, in order.
   std::vector<DateSpan> Restorable() const;

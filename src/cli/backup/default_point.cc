@@ -131,6 +131,7 @@ class DefaultSearch {
     if (!StandStill(manifest.chains)) co_return;
     BackupContents then = contents_;
     then.chains = std::move(manifest.chains);
+    then.has_one_witness = true;
     if (manifest.round.logs != logs_) co_await ReadChainsThrough(store_, manifest.round, then);
     const auto is_further = [&](LogId log) {
       return RankOfEnd(*then.Furthest(log)) > RankOfEnd(*stop_->Furthest(log));

@@ -1,6 +1,9 @@
 #include "cli/backup/index.h"
 
+#include <fmt/ranges.h>
+
 #include <regex>
+#include <sstream>
 
 #include "cli/objects/sha256.h"
 #include "core/runtime/signal.h"
@@ -10,14 +13,21 @@ namespace harbor {
 Task<BackupIndex> ReadIndex(ObjectStore& store) {
   static const std::regex kId(R"(\w+/\d{14}-[0-9a-f]{16}\.id)");
   static const std::regex kWidening(R"([^.]+\.(\d{1,5})\.(\d{1,19})\.[0-9a-f]{16}\.widened)");
-  static const std::regex kSeal(R"([^.]+\.(\d{1,19})\.(\d{1,19})\.seal)");
+  static const std::regex kSeal(R"([^.]+\.(\d{1,19})((?:\.\d{1,19})*)\.seal)");
+  static const std::regex kBreak(R"([^.]+\.(\d{1,5})\.[0-9a-f]{16}\.broken)");
   BackupIndex index;
   for (const auto& [name, size] : co_await store.List(kIndexFolder)) {
     if (index.id.empty() && std::regex_match(name, kId)) index.id = name;
     const std::optional<RoundId> round = RoundOf(name);
     if (!round) continue;
     if (std::smatch part; std::regex_match(name, part, kSeal)) {
-      index.sealed[*round] = {std::stoull(part[1]), std::stoull(part[2])};
+      RoundSum& sum = index.sealed[*round] = {std::stoull(part[1])};
+      std::istringstream stamps(part[2]);
+      for (uint64_t stamp = 0; stamps.ignore() >> stamp;) {
+        sum.previous_stamps.insert(stamp);
+      }
+    } else if (std::regex_match(name, part, kBreak)) {
+      index.broken.emplace(static_cast<LogId>(std::stoul(part[1])), *round);
     } else if (std::regex_match(name, part, kWidening)) {
       const ChainId chain{static_cast<LogId>(std::stoul(part[1])), *round};
       Position& at = index.widenings.try_emplace(chain, UINT64_MAX).first->second;
@@ -30,7 +40,7 @@ Task<BackupIndex> ReadIndex(ObjectStore& store) {
 RoundSum SumOf(const BackupManifest& manifest, uint64_t manifest_bytes) {
   RoundSum sum{manifest_bytes};
   for (const auto& [chain, link] : manifest.links) {
-    if (link.previous) sum.previous_stamp = std::max(sum.previous_stamp, link.previous->stamp);
+    if (link.previous) sum.previous_stamps.insert(link.previous->stamp);
     for (const PartPlace& part : link.parts) {
       sum.bytes += part.size;
     }
@@ -38,9 +48,19 @@ RoundSum SumOf(const BackupManifest& manifest, uint64_t manifest_bytes) {
   return sum;
 }
 
-std::string IndexSealName(const RoundId& round, RoundSum sum) {
-  return fmt::format("{}/{}.{}.{}.seal", kIndexFolder, RoundText(round), sum.bytes,
-                     sum.previous_stamp);
+std::string IndexSealName(const RoundId& round, const RoundSum& sum) {
+  constexpr size_t kMostStamps = 8;  // A file's name is short.
+  std::vector<uint64_t> numbers = {sum.bytes};
+  std::ranges::copy(sum.previous_stamps, std::back_inserter(numbers));
+  if (sum.previous_stamps.size() > kMostStamps) numbers = {0};
+  return fmt::format("{}/{}.{}.seal", kIndexFolder, RoundText(round), fmt::join(numbers, "."));
+}
+
+Task<> StoreBreak(ObjectStore& store, ChainId chain) {
+  const auto& [log, began] = chain;
+  return store.Put(
+      fmt::format("{}/{}.{}.{:016x}.broken", kIndexFolder, RoundText(began), Raw(log), Random()),
+      "");
 }
 
 Task<> StoreWidening(ObjectStore& store, ChainId chain, Position at) {

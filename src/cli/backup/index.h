@@ -20,8 +20,8 @@ using Widenings = std::map<ChainId, Position>;
 
 // What a listing of a round must show.
 struct RoundSum {
-  uint64_t bytes = 0;           // Of its manifest and its packs.
-  uint64_t previous_stamp = 0;  // Of the latest round that it links to, or 0.
+  uint64_t bytes = 0;  // Of its manifest and its packs. With 0, only the manifest tells.
+  std::set<uint64_t> previous_stamps;  // Of the rounds that it links to.
 };
 
 RoundSum SumOf(const BackupManifest& manifest, uint64_t manifest_bytes);
@@ -30,12 +30,14 @@ struct BackupIndex {
   std::string id;  // Tells it from other backups with the same URL. Empty until an agent gives one.
   std::map<RoundId, RoundSum> sealed;
   Widenings widenings;
+  std::set<ChainId> broken;  // An agent has found that the store lost something of these.
 };
 
 Task<BackupIndex> ReadIndex(ObjectStore& store);
 
 // A round's second seal, which outlasts the loss of the newest objects among the manifests.
-std::string IndexSealName(const RoundId& round, RoundSum sum);
+std::string IndexSealName(const RoundId& round, const RoundSum& sum);
+Task<> StoreBreak(ObjectStore& store, ChainId chain);
 Task<> StoreWidening(ObjectStore& store, ChainId chain, Position at);
 
 // Names the backup's hold on a cluster. Gives the backup an id, if it has none.

@@ -53,9 +53,10 @@ Task<std::set<RoundId>> LossFinder::FindSuspects(const std::set<RoundId>& needed
   std::erase_if(rounds, [&](const RoundId& round) {
     if (!round.logs.Overlaps(logs)) return true;
     const auto sum = sums_.find(round);
-    if (sum == sums_.end() || sum->second.bytes != bytes[round]) return false;
-    const uint64_t previous = sum->second.previous_stamp;
-    return previous < needed.begin()->stamp || stamps.contains(previous);
+    return sum != sums_.end() && bytes[round] > 0 && sum->second.bytes == bytes[round] &&
+           std::ranges::all_of(sum->second.previous_stamps, [&](uint64_t stamp) {
+             return stamp < needed.begin()->stamp || stamps.contains(stamp);
+           });
   });
   co_return rounds;
 }

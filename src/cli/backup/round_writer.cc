@@ -82,12 +82,18 @@ Task<> RoundWriter::SaveAndLook() {
 
 Task<> RoundWriter::EndBrokenChains() {
   std::set<std::string> told;
-  for (const auto& [id, damage] : co_await losses_.Find(co_await Save())) {
+  const LossFinder::Losses losses = co_await losses_.Find(co_await Save());
+  if (losses.empty()) co_return;
+  for (const auto& [id, damage] : losses) {
     const auto& [log, began] = id;
     if (!chains_.at(log).contains(began)) continue;
     if (told.insert(damage).second) spdlog::warn("{}, so the chains that need it end", damage);
     chains_.at(log).at(began).stage = Chain::Stage::kEnded;
     has_changed_ = true;
+  }
+  co_await Save();
+  for (const ChainId& chain : std::views::keys(losses)) {
+    co_await StoreBreak(store_, chain);
   }
 }
 

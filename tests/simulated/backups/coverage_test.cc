@@ -70,6 +70,20 @@ TEST(CoveredWrites, ThoseOfAStoppedStandbyStayUntilAMomentHasThem) {
   }
 }
 
+TEST(CoveredWrites, TheEndsOfTwoStopsAreNotJoined) {
+  Backups run;
+  const std::vector<Position> first = run.WriteToAll();
+  run.world().fabric().Cut("primary", "dr");
+  run.Must(run.BackUp());
+  run.world().fabric().Heal();
+  const std::vector<Position> second = run.WriteToAll();
+  run.world().fabric().Cut("primary", "dr");
+  run.Must(LiveFor(8s, run.Follow({.logs = LogRange{0, 0}, .every = 1s})));
+  run.Must(run.Restore());
+  run.ExpectRestored(first);
+  EXPECT_LT(run.restored.point.logs[0].end.position, second[0]);
+}
+
 TEST(CoveredWrites, ThoseOfTheOldPrimaryStayUntilAllLogsHavePassedThePromotion) {
   Backups run;
   run.Must(run.BackUpFrom(run.primary()));

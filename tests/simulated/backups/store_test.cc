@@ -104,6 +104,50 @@ TEST(DamagedBackups, ARunTakesNewBasesOnceTheStoreHasLostSomething) {
   }
 }
 
+TEST(DamagedBackups, ALostRoundOfOneOfTwoAgentsIsNoticedAndItsTimesAreNotListed) {
+  Backups run;
+  run.Must(run.BackUp());
+  run.Must(run.BackUp({.logs = LogRange{0, 0}}));
+  const RoundId lost = *run.Contents().rounds.rbegin();
+  run.Must(run.BackUp({.logs = LogRange{1, 1}}));
+  run.Must(run.BackUp());
+  std::erase_if(run.store.objects, [&](const auto& one) { return RoundOf(one.first) == lost; });
+  const WallMs lost_ms = WallNow();
+  run.RunFor(2s);
+  run.Must(run.BackUp());
+  EXPECT_GT(run.Contents().Restorable().at(0).from_ms, lost_ms);
+  run.Must(run.Restore());
+}
+
+TEST(DamagedBackups, ARunFailsUntilItsNewChainsHavePassedTheBrokenOnes) {
+  Backups run;
+  run.intercept = [](const Scenario::Message& message) {
+    const bool is_shipped = message.method.starts_with("mirror.") && message.reply == nullptr;
+    return Scenario::Fate{.lost = is_shipped};
+  };
+  run.RunFor(5s);
+  run.Must(run.BackUpFrom(run.primary()));
+  std::erase_if(run.store.objects, [](const auto& one) { return one.first.starts_with("packs"); });
+  EXPECT_TRUE(FailedWith(run.Attempt(run.BackUp({.logs = LogRange{0, 0}})), Fault::kUnavailable,
+                         "does not show"));
+  run.intercept = nullptr;
+  const std::vector<Position> written = run.WriteToAll();
+  run.Must(run.BackUp());
+  run.Must(run.Restore());
+  run.ExpectRestored(written);
+}
+
+TEST(DamagedBackups, AFollowerGetsPastTheLossOfItsNewestManifest) {
+  Backups run;
+  Start(run.commands, run.Follow({.every = 10s}));
+  run.RunFor(35s);
+  run.store.objects.erase(ManifestName(*run.Contents().rounds.rbegin()));
+  const std::vector<Position> written = run.WriteToAll();
+  run.RunFor(1min);
+  run.Must(run.Restore());
+  run.ExpectRestored(written);
+}
+
 TEST(DamagedBackups, ARunOnASoundOneReadsFewObjectsAndOutlastsWrongListings) {
   Backups run;
   for (int round = 0; round < 10; ++round) {
