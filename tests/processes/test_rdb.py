@@ -20,7 +20,8 @@ def filled(shared_pair):
     client = shared_pair.client("primary")
     fill(client, large=8000)
     client.pipeline([("XADD", "edges", "*", "f", "x" * size) for size in EDGES])
-    client.call("XADD", "wide", "*", *range(70_000))
+    last = client.call("XADD", "wide", "*", *range(70_000))
+    client.call("XSETID", "wide", last, "ENTRIESADDED", 2000)
     client.call("XGROUP", "CREATE", "wide", "ahead", f"{2**63}-0", "ENTRIESREAD", 1000, key="wide")
     shared_pair.wait_mirrored()
     return shared_pair

@@ -59,15 +59,16 @@ class BodyParser {
     summary.added = TakeNumber(in_);
     part_.value = summary.Encode();
     for (uint64_t left = TakeNumber(in_); left > 0; --left) {
-      TakeConsumerGroup();
+      TakeConsumerGroup(summary.added);
     }
   }
 
-  void TakeConsumerGroup() {
+  void TakeConsumerGroup(uint64_t added) {
     const Bytes name = TakeOwned();
     const Bytes prefix = GroupPrefix(name);
     GroupState state{TakeId(), TakeNumber(in_)};
     if (state.read > uint64_t{INT64_MAX}) state.read.reset();
+    if (state.read > added) state.read = added;
     Add({kGroup, name, state.Encode()});
     std::map<BytesView, Delivery> unowned;
     const uint64_t pending = TakeNumber(in_);

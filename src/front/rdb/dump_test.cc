@@ -27,6 +27,17 @@ TEST(Dump, EveryTypeComesBackAtAnySize) {
   }
 }
 
+TEST(Dump, NoGroupHasReadMoreThanWasAdded) {
+  const auto dump_having_read = [](uint64_t more_than_added) {
+    KeyPart part = SampleKey("k", KeyType::kStream, 3);
+    const StreamSummary summary = StreamSummary::Decode(part.value);
+    std::ranges::find(part.items, MemberKind::kGroup, &KeyItem::kind)->value =
+        GroupState{summary.last, summary.added + more_than_added}.Encode();
+    return DumpOf(part);
+  };
+  EXPECT_EQ(dump_having_read(500), dump_having_read(0));
+}
+
 TEST(Dump, AnyChangeFailsTheChecksum) {
   const Bytes dump = DumpOf(SampleKey("k", KeyType::kStream, 3));
   for (size_t i = 0; i < dump.size(); ++i) {

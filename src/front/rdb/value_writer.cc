@@ -71,7 +71,8 @@ void ValueWriter::AppendStreamState(Bytes& out, const KeyPart& last) const {
   for (const auto& [name, group] : groups_) {
     AppendString(out, name);
     AppendId(out, group.state.last_delivered);
-    AppendNumber(out, group.state.read.value_or(UINT64_MAX));
+    // From 8.10 on, Redis refuses a group that has read more than was added.
+    AppendNumber(out, group.state.read ? std::min(*group.state.read, summary.added) : UINT64_MAX);
     AppendNumber(out, group.state.pending);
     out += group.pending;
     AppendNumber(out, group.consumers.size());
