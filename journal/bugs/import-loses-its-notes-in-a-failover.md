@@ -9,6 +9,8 @@
 **Fix** Notes are filed by the founder of Harbor's history, and record the source's replication, run and node ids. A run looks through both sites' folders for the notes that its source continues. Notes of deleted keys stay, and a key's first note is synced before its write.
 Where no notes are found but an earlier run is likely, and Harbor has one of the source's keys, the import refuses and asks for them.
 
+A model that tested this fix found that a restart after the failover erases the replication id. So any folder of notes now makes an earlier run likely.
+
 **Test** `test_import_notes.py`, which has notes that 0.4.0 wrote, and `test_import_failovers.py`.
 
-**Cost** Notes grow with every key that the import has met, and each new scan looks at the deleted ones again. Each batch of new keys costs a sync.
+**Cost** Notes grow with every key that the import has met, and each new scan looks at the deleted ones again. Each batch of new keys costs a sync. A second source that shares a key with the first needs its own `--notes`.

@@ -165,6 +165,25 @@ def test_a_stalled_harbor_keeps_no_source_closed(target, servers):
     target.assert_same_as(source)
 
 
+def test_a_source_that_could_not_be_reopened_is_reopened_later(target, servers):
+    source = servers.start("redis")
+
+    def spoil():
+        call(source, "CLIENT", "UNPAUSE")
+        call(source, "BITFIELD", "unreported", *OVERFLOW)
+        target.client.call("SET", "unreported", "a conflict")
+
+    def lose_reopening(data):
+        is_lost = "may still refuse" not in target.log.read_text()
+        return data.replace(b"to-write\r\n$1\r\n0\r\n$", b"to-wrong\r\n$1\r\n0\r\n$", is_lost)
+
+    with Tripwire(source, CLOSING, spoil) as near, Relay(near.address, lose_reopening) as relay:
+        target.launch(relay.address, *CUTOVER)
+        assert target.running.wait(120) == 1
+    assert "may still refuse" in target.log.read_text()
+    assert not is_closed(source)
+
+
 def test_no_cutover_goes_into_a_cluster_that_was_made_anew(target, servers):
     source = servers.start("redis")
     call(source, "SET", "payment", 1)

@@ -8,8 +8,8 @@ from pathlib import Path
 import pytest
 
 from harness import wait_until
-from harness.imports import named_keys
-from harness.sources import call, contents_of_harbor
+from harness.imports import Target, named_keys
+from harness.sources import call, contents_of_harbor, wait_replicating
 
 # 0.4.0 wrote these as it followed a source with the keys below, until it was killed.
 OLD_NOTES = Path(__file__).parent / "releases" / "notes" / "0.4.0.tar.xz"
@@ -77,14 +77,37 @@ def test_a_promoted_replica_is_the_same_source_unless_it_left_before(target, ser
     assert sorted(contents_of_harbor(target.client)[0]) == [b"changed", b"elsewhere", b"kept"]
 
 
-def test_a_source_that_only_looks_like_an_earlier_one_is_asked_about(target, servers):
+def test_a_replica_that_is_split_off_deletes_no_key_of_a_finished_import(target, servers):
+    orders, carts = servers.start_with_replica("redis")
+    call(orders, "SET", "order", 1)
+    target.run(orders)
+    wait_replicating(carts, of=orders)
+    call(carts, "REPLICAOF", "NO", "ONE")
+    call(carts, "RENAME", "order", "cart")
+    target.run(carts, "--replace")
+    assert sorted(contents_of_harbor(target.client)[0]) == [b"cart", b"order"]
+
+
+def test_notes_that_went_over_to_a_replica_do_not_serve_its_former_primary(target, servers):
+    orders, carts = servers.start_with_replica("redis")
+    abandon_import(target, orders)
+    wait_replicating(carts, of=orders)
+    call(carts, "REPLICAOF", "NO", "ONE")
+    call(carts, "SET", "cart", 1)
+    target.run(carts)
+    assert "took over from this source" in target.run(orders, "--replace", expect=1)
+    target.assert_same_as(carts)
+
+
+@pytest.mark.parametrize("earlier_run", [abandon_import, Target.run], ids=["killed", "finished"])
+def test_a_source_that_only_looks_like_an_earlier_one_is_asked_about(target, servers, earlier_run):
     first, second = servers.start("redis"), servers.start("redis")
     call(first, "MSET", *VOUCHERS)
-    abandon_import(target, first)
+    earlier_run(target, first)
     call(second, "SET", "kept", 1)
     old, new = re.search(r"rename (\S+) to (\S+)\. ", target.run(second, expect=1)).groups()
     Path(old).rename(Path(old).with_name(new))
-    target.run(second)
+    target.run(second, "--replace")
     target.assert_same_as(second)
 
 

@@ -41,6 +41,15 @@ def test_a_nearly_full_source_evicts_nothing(target, servers, shape):
     target.assert_same_as(source)
 
 
+def test_a_stream_whose_last_nodes_are_large_causes_no_eviction(target, servers):
+    source = start_filled(servers, "growing messages", "--stream-node-max-entries", 2)
+    call(source, "XADD", "events", "*", "body", "small")
+    leave_free(source, 4 * MIB)
+    target.run(source)
+    assert info(source, "evicted_keys") == "0"
+    assert target.client.call("XLEN", "events") == 3001
+
+
 @pytest.mark.parametrize("hidden", [[], ["--rename-command", "CONFIG", ""]], ids=["told", "hidden"])
 def test_a_limit_on_the_memory_of_clients_is_kept(target, servers, hidden):
     source = start_filled(servers, "strings", "--maxmemory-clients", "2mb", *hidden)

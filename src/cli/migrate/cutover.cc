@@ -9,9 +9,10 @@ namespace {
 
 class Cutover {
  public:
-  Cutover(Session& session, Duration pause, const ImportConsole& console)
+  Cutover(Session& session, Duration pause, CutoverTries& tries, const ImportConsole& console)
       : session_(session),
         pause_(pause),
+        tries_(tries),
         console_(console),
         gate_(session.source(), session.succession().ReachedReplicas()) {}
 
@@ -53,9 +54,11 @@ class Cutover {
   }
 
   void Reopen() {
-    console_.say(gate_.Reopen() ? "That try has failed, and the source is as it was before."
-                                : "A server of the source may still refuse writes. To end that, " +
-                                      HowToReopen());
+    auto owed = gate_.Reopen();
+    console_.say(owed.empty() ? "That try has failed, and the source is as it was before."
+                              : "A server of the source may still refuse writes. To end that, " +
+                                    HowToReopen());
+    tries_.owed_reopenings.merge(owed);
   }
 
   void Announce(const std::string& took) {
@@ -88,6 +91,7 @@ class Cutover {
 
   Session& session_;
   const Duration pause_;
+  CutoverTries& tries_;
   const ImportConsole& console_;
   WriteGate gate_;
   std::vector<Bytes> read_in_pauses_;
@@ -96,15 +100,15 @@ class Cutover {
 }  // namespace
 
 // Each round has only the changes made during the last, so rounds get shorter if they can.
-void CutOver(Session& session, Duration pause, int& pauses_left, const ImportConsole& console) {
+void CutOver(Session& session, Duration pause, CutoverTries& tries, const ImportConsole& console) {
   constexpr int kMostRoundsWithoutGain = 10;
   session.CatchUp(Session::Resting::kWait);
   session.CompareIfUnreported();
   session.RequireNoSuccessor();
   session.TakeSlowest();
-  Cutover cutover(session, pause, console);
+  Cutover cutover(session, pause, tries, console);
   Duration shortest = Duration::max();
-  for (int without_gain = 0; without_gain < kMostRoundsWithoutGain && pauses_left > 0;) {
+  for (int without_gain = 0; without_gain < kMostRoundsWithoutGain && tries.pauses_left > 0;) {
     if (console.wants_stop()) FailStopped();
     const Instant start = load::Now();
     session.CatchUp();
@@ -115,8 +119,10 @@ void CutOver(Session& session, Duration pause, int& pauses_left, const ImportCon
     without_gain = took < shortest - shortest / 10 ? 0 : without_gain + 1;
     shortest = std::min(shortest, took);
     if (took > pause * 2 / 3) continue;
-    --pauses_left;
+    --tries.pauses_left;
     if (cutover.Try()) return;
+    if (!tries.owed_reopenings.empty())
+      Fail(Fault::kUnavailable, "the source could not be reopened");
   }
   const auto [key, elements, took] = session.TakeSlowest();
   Fail(Fault::kRefused,

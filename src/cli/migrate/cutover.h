@@ -11,7 +11,14 @@
 
 namespace harbor::migrate {
 
-// Each try takes one of `pauses_left`. Throws unless it succeeds, having reopened the source.
-void CutOver(Session& session, Duration pause, int& pauses_left, const ImportConsole& console);
+// What one session's cutover leaves to the next.
+struct CutoverTries {
+  int pauses_left = 3;
+  // For servers that went out of reach while they were closed, by address.
+  std::map<std::string, load::Command> owed_reopenings;
+};
+
+// Throws unless it succeeds, having reopened the source or noted that as owed.
+void CutOver(Session& session, Duration pause, CutoverTries& tries, const ImportConsole& console);
 
 }  // namespace harbor::migrate

@@ -1,5 +1,7 @@
 #include "cli/migrate/import.h"
 
+#include <fmt/ranges.h>
+
 #include "cli/load/clock.h"
 #include "cli/migrate/cutover.h"
 #include "cli/migrate/write_gate.h"
@@ -10,7 +12,6 @@ namespace {
 
 constexpr Duration kRetryGap = 500ms;
 constexpr Duration kLongestOutage = 60s;
-constexpr int kMostPauses = 3;
 
 bool IsOutage(Fault fault) {
   using enum Fault;
@@ -28,18 +29,30 @@ class Importer {
         console_(console),
         succession_(options_.source.credentials) {}
 
-  void Run() {
+  void Run() try { RunSessions(); } catch (const Error&) {
+    SendOwedReopenings();
+    for (const auto& [server, command] : tries_.owed_reopenings) {
+      console_.say(
+          fmt::format("A server of the source may still refuse writes. To end that, send {}: {}",
+                      server, fmt::join(command, " ")));
+    }
+    throw;
+  }
+
+ private:
+  void RunSessions() {
     std::string last_trouble;
     std::optional<Instant> give_up;
     for (; !console_.wants_stop(); std::this_thread::sleep_for(kRetryGap)) {
       std::optional<Instant> opened_at;
       try {
+        SendOwedReopenings();
         target_.RequireUnchanged();
         Source source(LocateSource(), room_, [this] { return target_.Date(); });
         opened_at = load::Now();
         return RunSession(source);
       } catch (const Error& error) {
-        if (!IsOutage(error.fault()) || pauses_left_ == 0 || console_.wants_stop()) throw;
+        if (!IsOutage(error.fault()) || tries_.pauses_left == 0 || console_.wants_stop()) throw;
         const bool had_worked = opened_at && load::Now() - *opened_at > kLongestOutage;
         const bool waits_for_ever = options_.source.is_followed && !console_.wants_cutover();
         if (!waits_for_ever && (had_worked || !give_up)) give_up = load::Now() + kLongestOutage;
@@ -53,7 +66,15 @@ class Importer {
     FailStopped();
   }
 
- private:
+  void SendOwedReopenings() {
+    auto& owed = tries_.owed_reopenings;
+    for (const auto& [server, reply] : Bystanders(options_.source.credentials).Ask(owed)) {
+      if (!reply.ok()) continue;
+      owed.erase(server);
+      console_.say(server + " has been reopened.");
+    }
+  }
+
   const SourceOptions& LocateSource() {
     std::vector<std::string>& servers = options_.source.servers;
     if (is_standalone_) servers = {succession_.FindPrimary(servers[0])};
@@ -63,6 +84,7 @@ class Importer {
   }
 
   void RunSession(Source& source) {
+    SendOwedReopenings();
     is_standalone_ = source.is_standalone();
     options_.source.was_opened = true;
     options_.source.servers = source.shards();
@@ -79,7 +101,7 @@ class Importer {
     if (!options_.source.is_followed) return session.CopyOnce();
     session.Follow();
     if (!console_.wants_cutover()) return session.EndIfQuiet();
-    CutOver(session, options_.pause, pauses_left_, console_);
+    CutOver(session, options_.pause, tries_, console_);
   }
 
   // Names a few of the target's keys that no import from this source has met.
@@ -108,7 +130,7 @@ class Importer {
   Succession succession_;
   std::unique_ptr<Notes> notes_;  // Only the source can tell which are its own.
   bool is_standalone_ = false;
-  int pauses_left_ = kMostPauses;
+  CutoverTries tries_;
 };
 
 }  // namespace

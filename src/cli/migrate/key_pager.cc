@@ -14,6 +14,7 @@ using load::Reply;
 
 constexpr size_t kShortStringBytes = 16 * kKiB;
 constexpr size_t kPageBytes = 512 * kKiB;
+constexpr size_t kLargeElementBytes = kMiB;
 constexpr size_t kMostPageElements = 4096;
 constexpr int kMostBeginnings = 30;
 
@@ -131,7 +132,10 @@ Question KeyPager::Next() const {
               {"GETRANGE", key(), std::to_string(from), std::to_string(from + next_bytes_ - 1)}};
     }
     case Step::kSize:
-      return {slot_, {"MEMORY", "USAGE", key(), "SAMPLES", "512"}};
+      // 0 is all. That costs the source one step for each node of many elements.
+      return {slot_,
+              {"MEMORY", "USAGE", key(), "SAMPLES",
+               IsOrdered() && wanted_ == Wanted::kAll ? "0" : "512"}};
     case Step::kCount:
       return {slot_, {CommandToCount(part_.type), key()}};
     case Step::kElements:
@@ -198,7 +202,7 @@ void KeyPager::HearNext(Reply reply) {
   const size_t held_before = held_bytes_;
   if (step_ == Step::kPending) {
     HearPending(reply);
-  } else if (part_.type == KeyType::kList || part_.type == KeyType::kStream) {
+  } else if (IsOrdered()) {
     HearRange(reply);
   } else {
     HearScan(reply);
@@ -209,12 +213,14 @@ void KeyPager::HearNext(Reply reply) {
 // Nothing tells the size of the next elements, so pages start small. They are taken to be like the
 // last, or like the average of the rest if that is larger.
 void KeyPager::ChooseNextPage(size_t last_bytes) {
-  paging_->unread_bytes -= std::min(paging_->unread_bytes, last_bytes);
   const bool knows_rest = paging_->all_elements > paging_->elements;
   const size_t average =
       knows_rest ? paging_->unread_bytes / (paging_->all_elements - paging_->elements) : 0;
   const size_t bytes_each = std::max(last_bytes / paging_->count, average) + 1;
   paging_->count = std::min({8 * paging_->count, PageBytes() / bytes_each + 1, kMostPageElements});
+  // A scan mixes large elements among the others, but here they may all come next.
+  if (const size_t free = source_->room().free(); IsOrdered() && paging_->unread_bytes > free / 2)
+    paging_->count = std::min(paging_->count, free / kLargeElementBytes + 1);
   next_bytes_ = bytes_each * paging_->count;
 }
 
@@ -406,6 +412,8 @@ void KeyPager::Add(MemberKind kind, Bytes name, Bytes value) {
   const KeyItem& item = part_.items.emplace_back(kind, std::move(name), std::move(value));
   held_bytes_ += item.BytesUnder(key());
   paging_->elements += item.is_element();
+  paging_->unread_bytes -=
+      std::min(paging_->unread_bytes, (IsOrdered() ? 0 : item.name.size()) + item.value.size());
 }
 
 void KeyPager::AddOnce(MemberKind kind, const Bytes& name, Bytes value) {

@@ -68,6 +68,7 @@ class KeyPager {
   };
 
   bool ChecksElements() const { return source_->HasDeadlinesIn(part_.type); }
+  bool IsOrdered() const { return part_.type == KeyType::kList || part_.type == KeyType::kStream; }
   Step FirstStepOfCollection() const;
   // A lookup costs the source far less right after another of the same key. So a question that is
   // likely to be the last but one takes the last along.

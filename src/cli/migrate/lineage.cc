@@ -10,14 +10,24 @@ void Lineage::Add(const Lineage& later) {
   forks.insert(later.forks.begin(), later.forks.end());
 }
 
-bool Lineage::Continues(const Lineage& earlier) const {
-  const auto is_ours = [&](const std::string& name) { return names.contains(name); };
-  const auto leads_here = [&](const auto& history) {
+bool Lineage::SharesAnIdWith(const Lineage& earlier) const {
+  return std::ranges::any_of(earlier.names,
+                             [&](const auto& name) { return names.contains(name); }) ||
+         std::ranges::any_of(earlier.histories,
+                             [&](const auto& one) { return histories.contains(one.first); });
+}
+
+bool Lineage::ForkedFrom(const Lineage& earlier) const {
+  return std::ranges::any_of(earlier.histories, [&](const auto& history) {
     const auto& [id, seen_at] = history;
-    return histories.contains(id) || (forks.contains(id) && forks.at(id) > seen_at);
-  };
-  return std::ranges::any_of(earlier.names, is_ours) ||
-         std::ranges::any_of(earlier.histories, leads_here);
+    return forks.contains(id) && forks.at(id) > seen_at;
+  });
+}
+
+bool Lineage::HasLeft(const Lineage& other) const {
+  return std::ranges::any_of(other.histories, [&](const auto& history) {
+    return histories.contains(history.first) && forks.contains(history.first);
+  });
 }
 
 }  // namespace harbor::migrate

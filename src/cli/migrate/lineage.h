@@ -18,8 +18,11 @@ struct Lineage {
   HARBOR_FIELDS(names, histories, forks);
 
   void Add(const Lineage& later);
-  // A replica that had been split off before the earlier source was seen is another source.
-  bool Continues(const Lineage& earlier) const;
+  bool SharesAnIdWith(const Lineage& earlier) const;
+  // Whether it was promoted after the earlier one was first seen: a failover, or else a split.
+  bool ForkedFrom(const Lineage& earlier) const;
+  // Whether it has gone over from the other's history to a fork of that.
+  bool HasLeft(const Lineage& other) const;
   bool operator==(const Lineage&) const = default;
 };
 

@@ -54,6 +54,26 @@ bool HasServerAt(const Source& source, const std::string& address) {
   });
 }
 
+enum class Kinship : uint8_t { kUnknown, kLikely, kSame };
+
+// Once an import has succeeded, its keys may be in use. So its notes are then taken only on proof,
+// and neither a fork nor an address is one alone. 0.4.0 noted only the address.
+Kinship Judge(const Folder& folder, const Source& source, const Lineage& ours) {
+  const auto [noted, has_finished] = Notes::Peek(folder.path);
+  if (noted.HasLeft(ours)) {
+    Fail(Fault::kRefused,
+         "an earlier run has gone over to a replica that took over from this source. Import from "
+         "that "
+         "server, or if both are in use, name a new folder with --notes");
+  }
+  if (ours.names.contains(folder.address) || ours.SharesAnIdWith(noted)) return Kinship::kSame;
+  const bool is_fork = ours.ForkedFrom(noted);
+  const bool is_member = HasServerAt(source, folder.address);
+  if (has_finished ? is_fork && is_member : is_fork || (is_member && noted.names.empty()))
+    return Kinship::kSame;
+  return !has_finished || is_fork || is_member ? Kinship::kLikely : Kinship::kUnknown;
+}
+
 std::optional<Bytes> FindSharedKey(Source& source, Target& target) {
   std::optional<Bytes> shared;
   SourceClient(source).Scan([&](const std::vector<Bytes>& keys) {
@@ -91,22 +111,15 @@ std::unique_ptr<Notes> OpenNotes(const NotesPlace& place, Source& source, Target
   lineage.names.insert(place.address);
   std::vector<fs::path> ours;
   std::optional<Folder> suspect;
+  Kinship suspicion = Kinship::kUnknown;
   for (const Folder& folder : ListFolders(place, target)) {
-    if (folder.address == place.address) {
+    const Kinship kinship = Judge(folder, source, lineage);
+    if (kinship == Kinship::kSame) {
       ours.push_back(folder.path);
-      continue;
-    }
-    const Notes::Summary summary = Notes::Peek(folder.path);
-    const bool is_of_a_member = HasServerAt(source, folder.address);
-    // 0.4.0 noted only the address, which may be another source's by the time that a move is over.
-    const bool is_ours_from_0_4 =
-        summary.lineage.names.empty() && !summary.has_finished && is_of_a_member;
-    // Two sites of a Harbor show no id that they share.
-    const bool may_be_its_peer = source.is_harbor() && summary.lineage.histories.empty();
-    if (lineage.Continues(summary.lineage) || is_ours_from_0_4) {
-      ours.push_back(folder.path);
-    } else if (!suspect && (!summary.has_finished || is_of_a_member || may_be_its_peer)) {
+    } else if (!suspect || kinship > suspicion) {
+      // A restart after a failover leaves no trace of it, so no folder is beyond suspicion.
       suspect = folder;
+      suspicion = kinship;
     }
   }
   if (ours.empty()) {

@@ -40,6 +40,11 @@ void Room::SetFree(size_t bytes) {
   free_ = bytes;
 }
 
+size_t Room::free() const {
+  const std::lock_guard lock(mutex_);
+  return free_;
+}
+
 bool Room::is_limited() const {
   const std::lock_guard lock(mutex_);
   return free_ != kUnlimited || ceiling_ < kMostRoundBytes;

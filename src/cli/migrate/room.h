@@ -35,6 +35,7 @@ class Room {
   // Before each scan. Rounds start small, and after a drop they grow only half as large as before.
   void Restart();
   void SetFree(size_t bytes);
+  size_t free() const;
   // Whether the source has any limit, so that sizes must be found out before values are read.
   bool is_limited() const;
   // What one reader should ask for at once.

@@ -135,7 +135,7 @@ bool WriteGate::is_closed() {
   return state_ == State::kClosed;
 }
 
-bool WriteGate::Reopen() {
+std::map<std::string, load::Command> WriteGate::Reopen() {
   timer_ = {};
   const std::lock_guard lock(mutex_);
   if (state_ != State::kOpen) StartToReopen();
@@ -143,7 +143,11 @@ bool WriteGate::Reopen() {
     call.wait();
   }
   Calls calls = std::exchange(reopening_, {});
-  return std::ranges::count_if(calls, Succeeds) == std::ssize(calls);
+  std::map<std::string, load::Command> owed;
+  for (size_t i = 0; i < calls.size(); ++i) {
+    if (!Succeeds(calls[i])) owed[servers_[i]->address] = servers_[i]->reopening;
+  }
+  return owed;
 }
 
 std::vector<std::string> WriteGate::Save() {

@@ -26,8 +26,9 @@ class WriteGate {
   bool is_closed();
   // Lifts a closed gate's pause for the time of `work`. A paused server removes no expired key.
   void Unpaused(const std::function<void()>& work);
-  // Undoes all of those, and yields whether every server obeyed.
-  bool Reopen();
+  // Undoes all of those, and yields the command that is still owed to each server that did not
+  // obey.
+  std::map<std::string, load::Command> Reopen();
   // For a gate that is kept closed. Has the servers save the setting, and yields those that do not.
   std::vector<std::string> Save();
 
