@@ -12,6 +12,8 @@
 
 **Wrong guesses** At first a gap counted by the dates only until it was settled. A model testing the fix settled one as too short, which put a standby that had heard of it behind one that had not. The gaps now count for at least what the primary's dates make them.
 
-**What remains** After an outage, a step of the primary's date that only one standby has seen can misorder the two. A site whose machines have all booted, and that has heard from nobody since, must guess the outage from its date. It sees the same whether its clocks are fast or the outage was long.
+The same tester gave the primary slow clocks. A standby that had booted, or ran 0.4.0, then stamped on another scale than its rival. So a booted site now guesses from its own last lead, and the date is used until the upgrade is finalized.
+
+**What remains** `OpenBug.ASiteThatBootsWithFastClocksOutranksALaterPromotion` shows the last of these. The scales still differ while only one of two standbys is finalized. After an outage, a step of the primary's date that only one standby has seen can misorder the two. A site whose machines have all booted, and that has heard from nobody since, must guess the outage from its date. It sees the same whether its clocks are fast or the outage was long.
 
 **Cost** Two more fields in a log's description.

@@ -28,7 +28,9 @@ std::vector<Peer> PeersToAsk(Cluster& cluster, const Origin& origin) {
   for (const Peer& peer : own.peers) {
     if (own.IsFrozen() || peer.name == own.leader) peers.push_back(peer);
   }
-  std::erase_if(peers, [&](const Peer& peer) { return cluster.network().IsReceiver(peer.name); });
+  std::erase_if(peers, [&](const Peer& peer) {
+    return peer.name != own.leader && cluster.network().IsReceiver(peer.name);
+  });
   return peers;
 }
 

@@ -212,7 +212,7 @@ Task<Committer::Part> Sink::Admit(Batch batch, uint64_t number) {
   }
   const auto [end, end_time_ms] = committer_.end();
   CheckFollows(open_log_.state(), end, batch);
-  if (end == 0) sources_.RequireMayFill(batch.route.from);
+  if (batch.chunk.last > end) sources_.RequireMayFill(batch.route.from, end);
   sources_.NoteShipment(batch.route.from);
   if (batch.time) HearSource(open_log_, *batch.time);
   if (batch.chunk.last <= end) co_return Committer::Part{};

@@ -42,7 +42,7 @@ Task<LivePrimary> OnIsLeading(Cluster& cluster, LogHost& host, IsLeading request
   }
   if (log_leads && own.TakesWrites()) {
     const bool is_well = open_log.context.writable() && !open_log.context.standing.IsHeldUp();
-    if (!serves_asker || !is_well) co_return {};
+    if (!serves_asker || !is_well) co_return {.is_unsettled = serves_asker};
     co_return AnswerAsPrimary(cluster, request.askers.front());
   }
   // The cluster may have been crowned before this log, or this node, has heard of it.

@@ -33,6 +33,15 @@ def test_a_promoted_filtered_peer_does_not_stop_the_primary(sites):
     assert east.client().call("GET", "card:1") == b"4111"
 
 
+@pytest.mark.xfail(strict=True, reason="a peer is known by the name and id that it states")
+def test_a_receiver_that_answers_at_another_peers_address_is_not_taken_for_it(sites):
+    east, audit = sites
+    east.run("peer", "add", "audit")
+    east.run("certs", "trust", "other", audit.tls_dir / "ca.crt", "--receive-only")
+    (east.tls_dir / "peers" / "audit.crt").unlink()
+    assert promote_and_meet(east, audit) == "primary"
+
+
 def test_a_filtered_peer_that_was_named_to_lead_deposes_the_primary(sites):
     east, audit = sites
     trust(east, audit, "--may-lead")

@@ -10,6 +10,8 @@ namespace {
 
 // The median of the logs' times. Guesses count only if no log knows better.
 WallMs TimeOf(std::span<const LogDescription> logs) {
+  // Its rival may run a release that goes by the date.
+  if (logs.front().settings.level < FormatLevel::kSafeguards) return logs.front().date_ms;
   std::vector<WallMs> known;
   std::vector<WallMs> guessed;
   for (const LogDescription& log : logs) {

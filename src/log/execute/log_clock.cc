@@ -253,7 +253,12 @@ WallMs LogClock::TimeWithGaps() const {
   const int64_t by_dates_ms =
       gaps.remembered.empty() ? 0
                               : gaps.remembered.front().ahead_of_date_ms - LastTerm().AheadOfDate();
-  return LikelyNow() + gaps.forgotten_ms + std::max(gaps.MeasuredAfter(0), by_dates_ms);
+  // A new steady clock goes on by this site's own date, so a lead from before still gives a guess.
+  const std::vector<Lead>& leads = directory_.state().leads.known;
+  const auto lead = std::ranges::find(leads, LastTerm().spell(), &Lead::spell);
+  const bool has_old_lead = !KnowsTime() && lead != leads.end();
+  const WallMs now_ms = has_old_lead ? std::max(Now(), site().Steady() + lead->ms) : LikelyNow();
+  return now_ms + gaps.forgotten_ms + std::max(gaps.MeasuredAfter(0), by_dates_ms);
 }
 
 std::optional<int64_t> LogClock::StalenessMs() const {

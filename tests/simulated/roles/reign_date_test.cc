@@ -65,5 +65,31 @@ TEST(Promote, IsOrderedRightlyThoughOnlyOneStandbyHeardThatAnOutageWasSettled) {
   EXPECT_TRUE(reign_of(clocks.site("far")).Supersedes(earlier));
 }
 
+// Whether "far", which stays up, outranks "dr" if that is promoted first, just after a boot.
+bool OutranksABootedSite(Duration primarys_skew, Duration skew_after_boot) {
+  Scenario scenario(MakePlan(Topology::kFanOut));
+  Clocks::Skew(scenario.primary(), primarys_skew);
+  AwaitMirrored(scenario, scenario.primary());
+  scenario.RunFor(5s);
+  scenario.world().fabric().Cut("primary", "dr");
+  Site& dr = scenario.dr();
+  Clocks::Stop(dr, /*new_boot=*/true);
+  Clocks::Skew(dr, skew_after_boot);
+  dr.BootStopped();
+  scenario.RunFor(10s);
+  const Reign earlier = scenario.Attempt(PlanPromotion(dr, dr.admin()))->reign;
+  scenario.RunFor(5s);
+  Site& far = scenario.site("far");
+  return scenario.Attempt(PlanPromotion(far, far.admin()))->reign.Supersedes(earlier);
+}
+
+TEST(Promote, IsOrderedAfterABootWhateverThePrimarysClocksSaid) {
+  EXPECT_TRUE(OutranksABootedSite(-10min, 0s));
+}
+
+TEST(OpenBug, ASiteThatBootsWithFastClocksOutranksALaterPromotion) {
+  EXPECT_FALSE(OutranksABootedSite(0s, 10min));
+}
+
 }  // namespace
 }  // namespace harbor::simulate

@@ -69,6 +69,30 @@ TEST_F(TwoSources, APromotedStandbyFillsAReseed) {
   scenario_.Await("the copy", [&] { return scenario_.Status(far_).last >= last; });
 }
 
+TEST_F(TwoSources, AStandbyDoesNotShipAgainTheForkThatARejoinDropped) {
+  std::map<Node*, sim::Drive::Image> images;
+  for (Node& node : primary_.nodes()) {
+    images[&node] = node.machine.drive().SyncedImage();
+  }
+  primary_.etcd().down = true;
+  scenario_.RunFor(1500ms);
+  for (Node& node : primary_.nodes()) {
+    node.machine.LosePower();
+    node.machine.drive().Restore(images.at(&node));
+  }
+  primary_.etcd().down = false;
+  primary_.BootStopped();
+  ASSERT_TRUE(Accept(scenario_, primary_, Scenario::kLog, AcceptedLoss::kTail).ok());
+  scenario_.Owner(primary_);
+  const Position forked_end = scenario_.Status(far_).last;
+
+  RejoinFar(/*reseed=*/false);
+  scenario_.RunFor(10s);
+  EXPECT_LT(scenario_.Status(far_).last, forked_end);
+  scenario_.intercept = nullptr;
+  scenario_.AwaitWatermark(forked_end + 1, "far");
+}
+
 TEST_F(TwoSources, APromotionKeepsTheLogForThePrimaryThoughOnlyTheStandbyShippedOfLate) {
   scenario_.world().fabric().Cut("primary", "far");
   scenario_.RunFor(1min);
