@@ -26,11 +26,34 @@ def promote_and_meet(east, audit):
     return east.status()["role"]
 
 
-def test_a_promoted_filtered_peer_does_not_stop_the_primary(sites):
+def test_a_promoted_filtered_peer_does_not_stop_the_primary_and_can_rejoin(sites):
     east, audit = sites
     east.run("peer", "add", "audit", "--prefix", "pay:")
     assert promote_and_meet(east, audit) == "primary"
     assert east.client().call("GET", "card:1") == b"4111"
+
+    audit.client().call("SET", "pay:2", "drill")
+    east.client().call("SET", "pay:3", "30")
+    export = audit.dir / "drill.jsonl"
+    audit.run("rejoin", "--from", "east", "--export", export)
+    assert "drill" in export.read_text()
+    east.client().call("SET", "pay:4", "40")
+    east.wait_mirrored("audit")
+    reads = [("GET", key) for key in ("pay:2", "pay:3", "pay:4", "card:1")]
+    assert audit.client().pipeline(reads) == [None, b"30", b"40", None]
+
+
+@pytest.mark.parametrize("verb", ["rejoin", "peer add"])
+def test_a_filtered_copy_that_is_connected_anew_only_receives(sites, verb):
+    east, audit = sites
+    east.run("peer", "add", "audit", "--prefix", "pay:")
+    east.run("peer", "remove", "audit")
+    (east.tls_dir / "peers" / "audit.crt").unlink()
+    assert "for shipping" in trust(east, audit)
+    rejoin = ("rejoin", "--from", "east", "--export", audit.dir / "none.jsonl")
+    site, words = (audit, rejoin) if verb == "rejoin" else (east, ("peer", "add", "audit"))
+    site.run(*words)
+    assert "only to receive" in trust(east, audit)
 
 
 @pytest.mark.xfail(strict=True, reason="a peer is known by the name and id that it states")

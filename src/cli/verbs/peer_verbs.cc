@@ -94,6 +94,14 @@ Task<> WaitForFirstCopy(Admin& admin, std::string name) {
   }
 }
 
+// A copy keeps the filter that it was made with. The entry's stands in if the peer does not answer.
+Task<Filter> FilterOfPeersCopy(Site& site, Peer peer) {
+  const LogDescription own{.settings = site.settings()};
+  auto sink = co_await Try(ProbeOnce(site.network(), peer, LogId{}, own));
+  const bool is_narrower = sink.ok() && peer.filter.Covers(sink->filter);
+  co_return is_narrower ? sink->filter : peer.filter;
+}
+
 class Add : public PeerVerb {
  public:
   void Declare(CLI::App& app) override {
@@ -145,7 +153,9 @@ class Add : public PeerVerb {
     }
     if (trust) trust->Confirm();
     if (const Peer* stored = admin.view().settings.FindPeer(peer.name)) peer = *stored;
-    TrustAsFilterAllows(admin.config(), admin.view().settings, peer);
+    Peer copy = peer;
+    if (!options_.all_keys) copy.filter = admin.Run(FilterOfPeersCopy(admin.site(), peer));
+    TrustAsFilterAllows(admin.config(), admin.view().settings, copy);
     if (!obstacle.empty()) {
       Fail(Fault::kRefused,
            "{0} is a peer now, and the log is kept for it, but nothing can be shipped: {1}. Run "

@@ -8,7 +8,9 @@
 #include "cli/operate/rivals.h"
 #include "cli/operate/switchover.h"
 #include "cli/verbs/export_file.h"
+#include "cli/verbs/filtered_trust.h"
 #include "cli/verbs/other_cluster.h"
+#include "front/config/tls_folder.h"
 #include "front/status/words.h"
 
 namespace harbor {
@@ -270,15 +272,22 @@ class RejoinVerb : public Verb {
     const auto from = from_.Open(admin.config());
     if (reseed_) TellOfHistory(admin);
     ExportFile out(export_path_);
+    const std::optional<PeerRight> right = RightOf(from->config(), admin.config().name());
     Rejoined rejoined;
     {
       Progress progress("rejoin");
       progress.Show("exporting, and going back to the fork");
-      rejoined = admin.Run(Rejoin(admin.site(), from->site(), out, reseed_));
+      rejoined = admin.Run(
+          Rejoin(admin.site(), from->site(), out, reseed_, right && OnlyReceives(*right)));
     }
     json_ ? PrintJson(rejoined, out) : PrintExported(out);
     std::ignore = std::fflush(stdout);
     const std::string name = admin.config().name();
+    const Settings& leader = from->view().settings;
+    if (const Peer* peer = leader.FindPeer(name);
+        peer != nullptr && (reseed_ || peer->filter.Covers(rejoined.held))) {
+      TrustAsFilterAllows(from->config(), leader, *peer, json_ ? stderr : stdout);
+    }
     const Result<> reached = admin.Run(Reach(from->site(), admin.site()));
     if (!reached.ok()) {
       Fail(reached.error().fault(), "{} is a standby now, but gets nothing: {}", name,

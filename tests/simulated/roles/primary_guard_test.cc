@@ -76,6 +76,21 @@ TEST(Promote, WaitsForTheOnlyLogOfALivePrimaryToChangeHands) {
   EXPECT_TRUE(at.crowd.Resume(promote).Is(Fault::kRefused));
 }
 
+TEST(Promote, WaitsForAPrimaryThatLacksNodesForAMoment) {
+  ThreeSites at;
+  const Node& owner = at.scenario.Owner(at.primary);
+  size_t left = at.primary.nodes().size();
+  for (Node& node : at.primary.nodes()) {
+    if (&node != &owner && left-- > 2) node.machine.Crash();
+  }
+  at.scenario.RunFor(10s);
+  Command& promote = at.crowd.Begin(at.crowd.Promote(at.far, /*force=*/false), 0);
+  promote.Resume();
+  at.scenario.RunFor(1s);
+  at.primary.BootStopped();
+  EXPECT_TRUE(at.crowd.Resume(promote).Is(Fault::kRefused));
+}
+
 TEST(Promote, DoesNotWaitLongForAPrimaryThatIsOutOfReach) {
   ThreeSites at;
   at.scenario.world().fabric().Cut("primary", "far");
