@@ -1,5 +1,7 @@
 // What a successful run covered stays in the default restore, whatever other runs do.
 
+#include <gtest/gtest-spi.h>
+
 #include "cli/backup/round_writer.h"
 #include "log/format/step_back.h"
 #include "testkit/simulator/backup_fixture.h"
@@ -150,6 +152,20 @@ Task<> GoOnRegardless(Backups& run) {
     }
   }
   co_await writer.Save();
+}
+
+// A filtered entry is stored just as a heartbeat is.
+TEST(OpenBug, AChainThatWentOnFromAFilteredCopyIsRestoredUntilARunHasSeenThat) {
+  Backups run(WithFilteredDr());
+  run.Must(run.BackUpFrom(run.primary()));
+  run.Change(run.primary());
+  PromoteDr(run);
+  run.RunFor(3s);
+  run.Must(GoOnRegardless(run));
+  const BackupContents contents = run.Contents();
+  const bool is_restored =
+      run.Attempt(FindRestorePoint(run.store, contents, {}, run.progress)).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_restored), "is_restored");
 }
 
 TEST(CoveredWrites, AChainThatDidGoOnIsRefusedByNameOnceARunHasSeenThat) {
