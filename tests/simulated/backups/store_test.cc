@@ -141,7 +141,12 @@ TEST(DamagedBackups, AFollowerGetsPastTheLossOfItsNewestManifest) {
   Backups run;
   Start(run.commands, run.Follow({.every = 10s}));
   run.RunFor(35s);
-  run.store.objects.erase(ManifestName(*run.Contents().rounds.rbegin()));
+  bool is_lost = false;
+  run.store.before = [&](std::string_view call, auto) {
+    if (call != "list" || std::exchange(is_lost, true)) return;
+    const std::string& newest = std::prev(run.store.objects.lower_bound(kPackFolder))->first;
+    run.store.objects.erase(ManifestName(RoundOf(newest).value()));
+  };
   const std::vector<Position> written = run.WriteToAll();
   run.RunFor(1min);
   run.Must(run.Restore());
