@@ -6,7 +6,7 @@
 
 **Cause** The setting that closes the source was only in its primaries' memory.
 
-**Fix** Replicas are closed with their primaries. After a success every server is sent `CONFIG REWRITE`. A server that has no file or forbids that cannot be made to remember, and is named, as is a replica out of reach.
+**Fix** Replicas are closed with their primaries. After a success every server is sent `CONFIG REWRITE`. A server that has no file or forbids that cannot be made to remember, and is named, as is a replica that is out of reach, or that only Sentinel or the cluster lists.
 
 **Test** `test_the_source_stays_closed_after_a_failover_or_a_restart`.
 

@@ -8,6 +8,8 @@
 
 **Fix** After a `FLUSHDB` the import looks at a sample of its keys, and scans again only if one has gone unreported. The count at the end covers what a sample misses. Any flush that is no `FLUSHDB` still starts a new scan.
 
-**Test** `test_only_a_flush_of_its_own_database_starts_an_import_again`.
+At first no sample was taken after Ctrl-C, so a flush of expiring keys passed for their expiry. A model that tested the fix found that.
+
+**Test** `test_a_flush_in_the_quiet_second_is_seen`, `test_only_a_flush_of_its_own_database_starts_an_import_again`.
 
 **Cost** None.

@@ -10,6 +10,7 @@
 Before a copy is deleted, its server must show that it has evicted nothing. The notes carry that across runs. `--allow-evictions` is the consent that a cache needs.
 
 A model that tested this fix still caused evictions, with 600 large messages after 200,000 small ones. Lists and streams are now measured whole. While the unread rest is over half of what is free, a page has only one element for each free MiB.
+It also found that a restart between two runs hid evictions, and that a replica's old evictions counted at a failover. The first now forbids deletes, and a replica's count is noted when it is first seen.
 
 **Test** `test_import_sources.py`.
 

@@ -127,6 +127,44 @@ def test_sentinel_tells_of_a_failover_from_before_the_import(target, servers, ha
     assert not is_closed(source.leader)
 
 
+@pytest.mark.parametrize("channels, reason", [("&*", "out of touch with its Sentinels"),
+                                              ("&__redis__:*", "lacks &__sentinel__:hello")])
+def test_a_sentinel_that_is_not_heard_gives_no_consent(target, servers, channels, reason):
+    source = servers.start("redis", "--user", "sentinel", "on", ">secret", "&*", "+@all")
+    call(source, "ACL", "SETUSER", "default", "resetchannels", channels)
+    with Connection(source, auth=["sentinel", "secret"]) as sentinel:
+        sentinel.call("SUBSCRIBE", "__sentinel__:hello")
+        target.launch(source, *CUTOVER)
+        target.wait_for(reason)
+        assert not is_closed(source)
+
+
+@pytest.mark.parametrize("has_password", [False, True])
+def test_a_watched_primary_whose_replica_is_down_is_cut_over(target, servers, has_password):
+    source = Watched(servers)
+    servers.kill(source.replica)
+    if has_password:
+        call(source.sentinel, "ACL", "SETUSER", "default", ">secret")
+    output = target.run(source.leader.replace("127.0.0.1", "localhost"), *CUTOVER)
+    assert has_password or f"{source.replica} could not be closed" in output
+
+
+def test_a_flush_in_the_quiet_second_is_seen(target, servers):
+    source = servers.start("redis")
+    call(source, "SET", "session", 1, "EX", 9000)
+
+    def flush(data):
+        if target.log.read_text().count("Compared") == 2:
+            call(source, "FLUSHDB")
+        return data
+
+    with Relay(source, flush) as relay:
+        follow(target, relay.address)
+        # So the stop begins with a second comparison, which the flush comes after.
+        call(source, "BITFIELD", "session", "GET", "u8", 0)
+        assert "flushed" in target.end(signal.SIGINT, expect=1)
+
+
 def test_a_replica_that_has_died_holds_up_no_cutover(target, servers):
     primary, replica = servers.start_with_replica("redis")
     follow(target, primary)

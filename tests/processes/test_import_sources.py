@@ -7,7 +7,7 @@ import pytest
 
 from harness import ClusterClient, wait_until
 from harness.imports import NEW_SCAN, named_keys
-from harness.sources import Relay, Tripwire, call, contents_of_harbor, info
+from harness.sources import Relay, Tripwire, call, contents_of_harbor, info, make_replica
 
 MIB = 2**20
 # Each makes 24 to 32 MiB.
@@ -92,6 +92,33 @@ def test_the_copies_of_evicted_keys_are_deleted_only_with_consent(target, server
         call(source, "SET", "still-open", 1)
         target.run(relay.address, *options, "--allow-evictions")
     target.assert_same_as(source)
+
+
+def test_a_restart_between_runs_hides_no_eviction(target, servers):
+    source = servers.start("redis", "--maxmemory-policy", "allkeys-lru")
+    call(source, "SET", "gone", 1)
+    target.launch(source, "--follow")
+    target.wait_for("Following")
+    target.end(signal.SIGKILL, expect=-signal.SIGKILL)
+    servers.restart(source)
+    assert named_keys(target.run(source, expect=1)) == ["gone"]
+
+
+def test_evictions_from_before_the_import_do_not_count_at_a_failover(target, servers):
+    old = servers.start("redis", "--repl-diskless-sync-delay", 0)
+    new = servers.start("redis", "--maxmemory-policy", "allkeys-lru")
+    call(new, "SET", "long-ago", 1)
+    call(new, "CONFIG", "SET", "maxmemory", 1)
+    wait_until(lambda: info(new, "evicted_keys") == "1")
+    call(new, "CONFIG", "SET", "maxmemory", 0)
+    make_replica(new, of=old)
+    target.launch(old, "--follow")
+    target.wait_for("Following")
+    call(old, "FAILOVER")
+    wait_until(lambda: info(new, "role") == "master")
+    call(new, "SET", "payment", 1)
+    wait_until(lambda: target.client.call("GET", "payment") or target.running.poll())
+    target.assert_same_as(new)
 
 
 # Debian has none of the versions below, so a relay makes Redis 7.0 answer as they do.

@@ -26,13 +26,14 @@ ClusterView ParseClusterView(const std::string& server, const std::string& nodes
     std::istringstream words(line);
     std::string id, address, flags, epoch, unused;
     words >> id >> address >> flags >> unused >> unused >> unused >> epoch >> unused;
+    address = address.substr(0, address.find('@'));
+    if (HasFlag(flags, "slave") || HasFlag(flags, "fail")) view.replicas.push_back(address);
     const bool is_own = HasFlag(flags, "myself") && HasFlag(flags, "master");
     if (is_own) std::tie(view.own_id, view.own_epoch) = std::tie(id, epoch);
     for (std::string range; words >> range;) {
       if (range.starts_with('[')) Fail(Fault::kUnavailable, "{} is moving a slot", server);
       if (HasFlag(flags, "fail") || HasFlag(flags, "fail?")) {
-        Fail(Fault::kUnavailable, "{} is out of touch with {}", server,
-             address.substr(0, address.find('@')));
+        Fail(Fault::kUnavailable, "{} is out of touch with {}", server, address);
       }
       view.slots_by_id[id] += " " + range;
       if (is_own) view.own_slots += SizeOf(range);

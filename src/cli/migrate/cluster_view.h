@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "core/base/types.h"
 
@@ -12,6 +13,8 @@ struct ClusterView {
   std::string own_epoch;
   uint32_t own_slots = 0;
   std::map<std::string, std::string> slots_by_id;
+  std::vector<std::string>
+      replicas;  // Their addresses, and those of failed nodes, which return as such.
 };
 
 // Takes a reply to CLUSTER NODES. Throws kUnavailable if the server is no primary, is moving a

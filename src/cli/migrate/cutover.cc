@@ -43,8 +43,9 @@ class Cutover {
     std::ranges::move(session_.CatchUp(), std::back_inserter(read_in_pauses_));
     // A paused server shows an expired key as missing, but still counts it.
     if (!session_.CountsAgree() && gate_.is_closed()) {
-      gate_.Unpaused([this] { session_.CopyAgain(read_in_pauses_); });
-      session_.CatchUp();
+      gate_.RemoveExpired(session_.ThoseFoundMissing(read_in_pauses_));
+      session_.source().Refresh();
+      if (!session_.CountsAgree()) session_.CatchUp();
     }
     if (!gate_.is_closed()) return false;
     if (!session_.CountsAgree()) session_.FailForCounts();
@@ -74,7 +75,8 @@ class Cutover {
       console_.say(fmt::format("{} cannot save the setting, and would take writes after a restart.",
                                ListText(unsaved)));
     }
-    std::vector<std::string> open = session_.succession().AllReplicas();
+    const std::set<std::string>& members = session_.succession().members();
+    std::vector<std::string> open(members.begin(), members.end());
     std::erase_if(open,
                   [&](const std::string& one) { return std::ranges::count(closed, one) > 0; });
     if (!open.empty()) {

@@ -17,18 +17,29 @@ bool CanEvict(const ServerInfo& info) {
 
 }  // namespace
 
-Evictions::Evictions(const Source& source, Notes& notes, bool are_allowed)
+Evictions::Evictions(const Source& source, const Succession& succession, Notes& notes,
+                     bool are_allowed)
     : notes_(notes), are_allowed_(are_allowed) {
   constexpr size_t kLeastFreeBytes = 3 * kMiB / 2;
+  const std::map<std::string, uint64_t> known = notes.eviction_counts();
   std::map<std::string, uint64_t> counts;
+  bool may_have_missed_some = false;
   for (const auto& [shard, info] : source.infos()) {
     if (!are_allowed && CanEvict(info) && FreeBytes(info) < kLeastFreeBytes) {
       Fail(Fault::kRefused, "{} has {} free, so reading it could make it evict keys; {}", shard,
            SizeText(FreeBytes(info)), kRemedy);
     }
-    counts[info.Text("run_id")] = info.Number("evicted_keys");
+    const std::string id = info.Text("run_id");
+    if (known.contains(id)) continue;
+    if (succession.has_begun()) {
+      counts[id] = succession.EvictedAsReplica(id);
+    } else {
+      counts[id] = info.Number("evicted_keys");
+      // The server that led in the last run has gone, and its count with it.
+      may_have_missed_some |= !known.empty() && (CanEvict(info) || counts[id] > 0);
+    }
   }
-  notes.BeginToCountEvictions(counts);
+  if (!counts.empty()) notes.BeginToCountEvictions(counts, may_have_missed_some);
   RequireNoMore(source);
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/migrate/notes.h"
-#include "cli/migrate/source.h"
+#include "cli/migrate/succession.h"
 
 namespace harbor::migrate {
 
@@ -13,7 +13,7 @@ namespace harbor::migrate {
 class Evictions {
  public:
   // Throws kRefused if even the import's connections might make a server evict keys.
-  Evictions(const Source& source, Notes& notes, bool are_allowed);
+  Evictions(const Source& source, const Succession& succession, Notes& notes, bool are_allowed);
 
   // Throws kRefused if the server has evicted keys since it was last checked. It needs the
   // sections `server` and `stats`.

@@ -95,7 +95,7 @@ class Importer {
       notes_ = OpenNotes(options_.notes, source, target_);
       TellOfOtherKeys();
     }
-    Evictions evictions(source, *notes_, options_.allows_evictions);
+    Evictions evictions(source, succession_, *notes_, options_.allows_evictions);
     Session session({source, target_, *notes_, evictions, tally_, options_.may_replace},
                     succession_, console_);
     if (!options_.source.is_followed) return session.CopyOnce();

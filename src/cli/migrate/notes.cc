@@ -153,10 +153,16 @@ void Notes::AddLineage(const Lineage& lineage) {
   if (source_.lineage != before) Store(*db_, kSourceRow, source_);
 }
 
-void Notes::BeginToCountEvictions(std::map<std::string, uint64_t> evicted_by_run_id) {
+std::map<std::string, uint64_t> Notes::eviction_counts() const {
   const std::lock_guard lock(mutex_);
-  if (!source_.evicted_by_run_id.empty()) return;
-  source_.evicted_by_run_id = std::move(evicted_by_run_id);
+  return source_.evicted_by_run_id;
+}
+
+void Notes::BeginToCountEvictions(std::map<std::string, uint64_t> counts,
+                                  bool may_have_missed_some) {
+  const std::lock_guard lock(mutex_);
+  source_.evicted_by_run_id.merge(counts);
+  source_.has_met_evictions |= may_have_missed_some;
   Store(*db_, kSourceRow, source_);
 }
 

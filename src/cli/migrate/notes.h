@@ -64,9 +64,10 @@ class Notes {
   std::vector<Bytes> SomeKeysOfSource(size_t most);
 
   void AddLineage(const Lineage& lineage);
-  // Sets where each server's count of evicted keys begins, unless this import has done so before.
-  // That of a server that joins later begins at 0, since it may have led unseen.
-  void BeginToCountEvictions(std::map<std::string, uint64_t> evicted_by_run_id);
+  // Each server's count of evicted keys as this import last saw it, by run id.
+  std::map<std::string, uint64_t> eviction_counts() const;
+  // For servers that are new to it.
+  void BeginToCountEvictions(std::map<std::string, uint64_t> counts, bool may_have_missed_some);
   // Takes a server's count, and yields by how many it has risen in this import.
   uint64_t CountEvictions(const std::string& run_id, uint64_t evicted);
   bool has_met_evictions() const;

@@ -9,6 +9,14 @@ constexpr const char* kChannel = "__sentinel__:hello";
 // Each announces itself every two seconds.
 constexpr Duration kAnnouncementPatience = 3s;
 
+std::map<Bytes, Bytes> PairsOf(const load::Reply& reply) {
+  std::map<Bytes, Bytes> pairs;
+  for (size_t i = 0; i + 1 < reply.items.size(); i += 2) {
+    pairs[reply.items[i].text] = reply.items[i + 1].text;
+  }
+  return pairs;
+}
+
 }  // namespace
 
 // An announcement is "HOST,PORT,ID,EPOCH,NAME,PRIMARY'S HOST,PRIMARY'S PORT,PRIMARY'S EPOCH".
@@ -16,17 +24,24 @@ void Sentinels::Discover(const std::string& server) {
   load::Client client(source_);
   const load::Reply counted = client.Call(server, {"PUBSUB", "NUMSUB", kChannel}, kSourcePatience);
   const size_t count = counted.IsError() ? 0 : counted.At(1).AsInteger();
-  announced_.clear();
+  hearsay_ = count == 0 ? Hearsay::kUnwatched : Hearsay::kSilence;
   if (count == 0 || (count <= questions_.size() && Ask())) return;
+  const Bytes connection = client.Call(server, {"CLIENT", "INFO"}, kSourcePatience).text;
   Bytes subscribe;
   load::AppendCommand(subscribe, {"SUBSCRIBE", kChannel});
   const auto heard = client.Send(server, subscribe, 1 + count, kAnnouncementPatience);
   for (const load::Reply& reply : heard.replies) {
-    if (reply.IsError()) return;
+    if (reply.IsError()) {
+      hearsay_ = Hearsay::kNotNamed;
+      return;
+    }
     std::vector<std::string> words;
     boost::split(words, reply.At(2).text, [](char letter) { return letter == ','; });
     if (words.size() != 8) continue;
-    announced_ = words[5] + ":" + words[6];
+    const std::string primary = words[5] + ":" + words[6];
+    const bool is_named =
+        primary == server || connection.find("laddr=" + primary + " ") != Bytes::npos;
+    hearsay_ = is_named ? Hearsay::kNamed : Hearsay::kNotNamed;
     questions_[words[0] + ":" + words[1]] = {"SENTINEL", "MASTER", words[4]};
   }
 }
@@ -35,10 +50,7 @@ std::optional<Sentinels::Verdict> Sentinels::Ask() {
   std::map<int64_t, Verdict> by_epoch;
   for (auto& [address, reply] : sentinels_.Ask(questions_)) {
     if (!reply.ok()) continue;
-    std::map<Bytes, Bytes> said;
-    for (size_t i = 0; i + 1 < reply->items.size(); i += 2) {
-      said[reply->items[i].text] = reply->items[i + 1].text;
-    }
+    std::map<Bytes, Bytes> said = PairsOf(*reply);
     Verdict& verdict = by_epoch[NumberAt(said["config-epoch"])];
     verdict.address = said["ip"] + ":" + said["port"];
     verdict.run_ids.insert(said["runid"]);
@@ -46,6 +58,22 @@ std::optional<Sentinels::Verdict> Sentinels::Ask() {
   }
   if (by_epoch.empty()) return std::nullopt;
   return by_epoch.rbegin()->second;
+}
+
+std::set<std::string> Sentinels::ListReplicas() {
+  std::map<std::string, load::Command> questions = questions_;
+  for (auto& [address, question] : questions) {
+    question[1] = "REPLICAS";
+  }
+  std::set<std::string> replicas;
+  for (auto& [address, reply] : sentinels_.Ask(questions)) {
+    if (!reply.ok()) continue;
+    for (const load::Reply& replica : reply->items) {
+      std::map<Bytes, Bytes> said = PairsOf(replica);
+      replicas.insert(said["ip"] + ":" + said["port"]);
+    }
+  }
+  return replicas;
 }
 
 }  // namespace harbor::migrate

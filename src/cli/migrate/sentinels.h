@@ -7,6 +7,13 @@ namespace harbor::migrate {
 // The Sentinels that watch a source. Any of its clients could pose as one, so they get no password.
 class Sentinels {
  public:
+  enum class Hearsay : uint8_t {
+    kUnwatched,
+    kNamed,     // As the primary.
+    kNotNamed,  // They announce another address, or the import's user may not listen.
+    kSilence,
+  };
+
   struct Verdict {
     std::string address;
     std::set<std::string> run_ids;  // Several if some have not yet seen a restart.
@@ -20,14 +27,16 @@ class Sentinels {
   void Discover(const std::string& server);
   // Whom those with the latest news take for the primary. Nothing if none answers.
   std::optional<Verdict> Ask();
-  // The primary's address in the last announcement, or empty. This needs no answer from them.
-  const std::string& announced() const { return announced_; }
+  // What Discover has learnt of that server, which needs no answer from them.
+  Hearsay hearsay() const { return hearsay_; }
+  // The replicas that they know of, running or not.
+  std::set<std::string> ListReplicas();
   void ForgetSilence() { sentinels_.ForgetSilence(); }
 
  private:
   const load::Credentials source_;
   Bystanders sentinels_;
-  std::string announced_;
+  Hearsay hearsay_ = Hearsay::kUnwatched;
   std::map<std::string, load::Command> questions_;  // By address.
 };
 

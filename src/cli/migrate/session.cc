@@ -87,6 +87,7 @@ void Session::EndIfQuiet() {
     Fail(Fault::kRefused,
          "stopped while the source was still being written; run the import again to go on");
   }
+  RequireNotFlushed();
   // Nothing is paused, so keys go on expiring.
   const KeyCount after = source().CountKeys();
   const KeyCount known = context_.notes.count();
@@ -118,6 +119,14 @@ std::vector<Bytes> Session::CopyChanges(Resting resting) {
   });
   CopyAgain(due);
   return due;
+}
+
+std::vector<Bytes> Session::ThoseFoundMissing(std::vector<Bytes> keys) const {
+  std::erase_if(keys, [this](const Bytes& key) {
+    const std::optional<Note> note = context_.notes.Get({&key, 1})[0];
+    return note && note->after.type != KeyType::kNone;
+  });
+  return keys;
 }
 
 void Session::CopyAgain(const std::vector<Bytes>& keys) {
@@ -156,7 +165,7 @@ void Session::FailForCounts() const {
 
 void Session::Succeed() {
   if (context_.notes.has_met_evictions())
-    console_.say("The source evicted keys during the import, and this cluster lacks them too.");
+    console_.say("This cluster lacks any keys that the source evicted during the import.");
   context_.notes.Finish();
   console_.say("Every key, value and deadline of the source was compared, and is the same here.");
 }

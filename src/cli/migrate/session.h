@@ -27,7 +27,7 @@ class Session {
   std::vector<Bytes> CatchUp(Resting resting = Resting::kCopy);
   // The same for only what the source has reported, and with no check of either side.
   std::vector<Bytes> CopyChanges(Resting resting = Resting::kCopy);
-  void CopyAgain(const std::vector<Bytes>& keys);
+  std::vector<Bytes> ThoseFoundMissing(std::vector<Bytes> keys) const;
   // A BITFIELD that overflows may lengthen a string unreported. If the source has run any since the
   // last comparison, this makes another. Throws kRefused if that would take longer than `most`.
   void CompareIfUnreported(Duration most = Duration::max());
@@ -51,6 +51,7 @@ class Session {
   void OnWait();
   // Looks at every key of the source, and every other that has a note. Yields how many differed.
   uint64_t Pass(Occasion occasion);
+  void CopyAgain(const std::vector<Bytes>& keys);
   void RequireSound();
   void RequireNotFlushed();
   Tally& tally() const { return context_.tally; }

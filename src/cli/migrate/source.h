@@ -32,6 +32,7 @@ class Source {
   bool is_standalone() const { return !is_harbor() && first_view().own_id.empty(); }
   // The servers that have keys. Harbor's logs move without harm, so one node stands for them all.
   const std::vector<std::string>& shards() const { return shards_; }
+  const ClusterView& first_view() const { return surveys_.at(shards_[0]).view; }
   // Whether an element of such a collection can have a deadline there.
   bool HasDeadlinesIn(KeyType type) const { return types_with_deadlines_.contains(type); }
   // How far the clock of the key's server is ahead of the target's date. It is 0 if they are close,
@@ -59,7 +60,6 @@ class Source {
     int64_t skew_ms = 0;
   };
 
-  const ClusterView& first_view() const { return surveys_.at(shards_[0]).view; }
   void LearnAbilities(const std::string& shard);
   void ReadInfo(const std::string& shard);
   void TellRoom();

@@ -24,6 +24,9 @@ void Succession::Begin(const Source& source) {
   bystanders_.ForgetSilence();
   Observe(source);
   if (source.is_standalone()) sentinels_.Discover(source.shards()[0]);
+  members_.merge(sentinels_.ListReplicas());
+  members_.insert(source.shards().begin(), source.shards().end());
+  members_.insert(source.first_view().replicas.begin(), source.first_view().replicas.end());
 }
 
 void Succession::Observe(const Source& source) {
@@ -34,6 +37,7 @@ void Succession::Observe(const Source& source) {
   std::map<std::string, load::Command> newcomers;
   for (const auto& [shard, info] : source.infos()) {
     for (const auto& [address, line] : info.ReplicaLines()) {
+      members_.insert(address);
       if (!replicas_.contains(address)) {
         if (info.Text(line, "state") != "online") continue;
         newcomers[address] = WhoAreYou();
@@ -53,17 +57,23 @@ void Succession::Hear(const Source& source, const std::string& address,
   replica.follows = info.Text("role") == "slave" &&
                     AnyShardHas(source, "master_replid", info.Text("master_replid"));
   replica.has_followed |= replica.follows;
+  if (replica.follows)
+    evicted_as_replica_.try_emplace(info.Text("run_id"), info.Number("evicted_keys"));
 }
 
 void Succession::RequireConsentOfSentinels(const std::string& shard, const ServerInfo& info) {
-  const std::string& announced = sentinels_.announced();
+  using enum Sentinels::Hearsay;
   if (const auto verdict = sentinels_.Ask()) {
     if (verdict->is_failing_over || !verdict->run_ids.contains(info.Text("run_id")))
       Fail(Fault::kUnavailable, "Sentinel does not take {} for the primary", shard);
-  } else if (!announced.empty() && announced != shard && info.ReplicaLines().empty()) {
-    // With a replica, those are taken for two addresses of one server.
-    Fail(Fault::kUnavailable, "Sentinel does not take {} for the primary, but {}", shard,
-         announced);
+  } else if (sentinels_.hearsay() == kSilence) {
+    Fail(Fault::kUnavailable, "{} is out of touch with its Sentinels", shard);
+  } else if (sentinels_.hearsay() == kNotNamed && info.ReplicaLines().empty()) {
+    // One that still has a replica is taken to have two addresses.
+    Fail(
+        Fault::kUnavailable,
+        "Sentinel does not take {} for the primary, or the import's user lacks &__sentinel__:hello",
+        shard);
   }
 }
 
@@ -86,6 +96,7 @@ void Succession::RequireNoSuccessor(const Source& source) {
     const ServerInfo info(reply->text);
     if (AnyShardHas(source, "run_id", info.Text("run_id"))) {
       replicas_.erase(address);
+      members_.erase(address);
     } else if (AnyShardHas(source, "master_replid", info.Text("master_replid2")) ||
                (replica.has_followed && info.Text("role") == "master")) {
       Fail(Fault::kUnavailable, "the replica {} has become a primary, or follows a new one",
@@ -94,18 +105,16 @@ void Succession::RequireNoSuccessor(const Source& source) {
   }
 }
 
-std::vector<std::string> Succession::AllReplicas() const {
-  std::vector<std::string> all;
+std::vector<std::string> Succession::ReachedReplicas() const {
+  std::vector<std::string> reached;
   for (const auto& [address, replica] : replicas_) {
-    all.push_back(address);
+    if (replica.follows) reached.push_back(address);
   }
-  return all;
+  return reached;
 }
 
-std::vector<std::string> Succession::ReachedReplicas() const {
-  std::vector<std::string> reached = AllReplicas();
-  std::erase_if(reached, [this](const std::string& one) { return !replicas_.at(one).follows; });
-  return reached;
+uint64_t Succession::EvictedAsReplica(const std::string& run_id) const {
+  return evicted_as_replica_.contains(run_id) ? evicted_as_replica_.at(run_id) : 0;
 }
 
 std::string Succession::FindPrimary(const std::string& last) {

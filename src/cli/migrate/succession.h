@@ -19,9 +19,13 @@ class Succession {
 
   // Throws kUnavailable if another server has, or may have, taken over from one of the source's.
   void RequireNoSuccessor(const Source& source);
-  std::vector<std::string> AllReplicas() const;
   // Those that said themselves, in that call, that they follow the source.
   std::vector<std::string> ReachedReplicas() const;
+  // Every server that is known to lead the source, or to be able to.
+  const std::set<std::string>& members() const { return members_; }
+  // A server's count of evicted keys when it was first seen as a replica, or else 0.
+  uint64_t EvictedAsReplica(const std::string& run_id) const;
+  bool has_begun() const { return !last_.names.empty(); }
 
   // Where a standalone source that was at this address is now. Only that server or the Sentinels
   // can name another, since a replica may also be split off on purpose. Throws kUnavailable.
@@ -43,6 +47,8 @@ class Succession {
   Bystanders bystanders_;
   Sentinels sentinels_;
   Lineage last_;
+  std::set<std::string> members_;
+  std::map<std::string, uint64_t> evicted_as_replica_;
   std::map<std::string, Replica> replicas_;  // By address.
 };
 

@@ -7,6 +7,7 @@
 #include <boost/asio/thread_pool.hpp>
 
 #include "cli/load/clock.h"
+#include "core/base/slots.h"
 
 namespace harbor::migrate {
 namespace {
@@ -18,6 +19,11 @@ constexpr const char* kLag = "min-replicas-max-lag";
 
 constexpr const char* kRemedy =
     "use --follow alone, stop the source's writers yourself, and then press Ctrl-C";
+
+load::Command PauseCommand(Instant end) {
+  const auto left = std::chrono::ceil<std::chrono::milliseconds>(end - load::Now());
+  return {"CLIENT", "PAUSE", std::to_string(std::max(left, 0ms).count()), "WRITE"};
+}
 
 bool Succeeds(std::future<void>& call) try {
   call.get();
@@ -37,8 +43,7 @@ struct WriteGate::Server {
   load::Reply Send(const load::Command& command) { return Demand(client, address, command); }
 
   void PauseUntil(Instant end) {
-    const auto left = std::chrono::ceil<std::chrono::milliseconds>(end - load::Now());
-    if (is_primary) Send({"CLIENT", "PAUSE", std::to_string(std::max(left, 0ms).count()), "WRITE"});
+    if (is_primary) Send(PauseCommand(end));
   }
 
   void Unpause() {
@@ -63,7 +68,8 @@ struct WriteGate::Server {
   boost::asio::thread_pool thread{1};
 };
 
-WriteGate::WriteGate(Source& source, const std::vector<std::string>& replicas) try {
+WriteGate::WriteGate(Source& source, const std::vector<std::string>& replicas) try
+    : router_(source.router()) {
   if (source.is_harbor()) Fail(Fault::kRefused, "no client can stop a Harbor cluster's writes");
   for (const std::string& shard : source.shards()) {
     Add(source.router().credentials(), shard, /*is_primary=*/true);
@@ -123,11 +129,22 @@ bool WriteGate::KeepClosed() {
   return true;
 }
 
-void WriteGate::Unpaused(const std::function<void()>& work) {
-  Advance(State::kClosed, State::kClosed, &Server::Unpause);
-  work();
-  Advance(State::kClosed, State::kClosed,
-          [end = pause_ends_at_](Server& one) { one.PauseUntil(end); });
+// It is one pipeline, so that the writes that are held stay so.
+void WriteGate::RemoveExpired(const std::vector<Bytes>& keys) {
+  Advance(State::kClosed, State::kClosed, [this, keys, end = pause_ends_at_](Server& one) {
+    if (!one.is_primary) return;
+    std::vector<load::Command> commands = {load::Command{"CLIENT", "UNPAUSE"}};
+    for (const Bytes& key : keys) {
+      if (router_.Owner(SlotOf(key)) == one.address) commands.push_back({"TYPE", key});
+    }
+    commands.push_back(PauseCommand(end));
+    Bytes encoded;
+    for (const load::Command& command : commands) {
+      load::AppendCommand(encoded, command);
+    }
+    const auto exchange = one.client.Send(one.address, encoded, commands.size(), kSourcePatience);
+    if (exchange.failure) throw Error(*exchange.failure);
+  });
 }
 
 bool WriteGate::is_closed() {

@@ -24,8 +24,8 @@ class WriteGate {
   bool KeepClosed();
   // Whether Close has succeeded, and there is still time.
   bool is_closed();
-  // Lifts a closed gate's pause for the time of `work`. A paused server removes no expired key.
-  void Unpaused(const std::function<void()>& work);
+  // Lifts a closed gate's pause just to look these keys up, which removes those that have expired.
+  void RemoveExpired(const std::vector<Bytes>& keys);
   // Undoes all of those, and yields the command that is still owed to each server that did not
   // obey.
   std::map<std::string, load::Command> Reopen();
@@ -50,6 +50,7 @@ class WriteGate {
   // Needs the mutex.
   void StartToReopen();
 
+  const load::Router& router_;
   std::vector<std::unique_ptr<Server>> servers_;
   std::mutex mutex_;
   State state_ = State::kOpen;
