@@ -35,3 +35,6 @@ Only a pause that needs the peer's consent would close this, and a pause exists 
 ## Checks
 
 `awaiting.pml` has three sites, filters, pauses, changes of role and moves of the log. It holds in 6.8 million states with two writes and three rulings. Nine weakened rules fail, and four of them are those of 0.4.0.
+
+A story of `ConfirmingStories` pauses, removes and filters two standbys while links fail and logs move, and audits each that needs no force. Its 30 seeds pass. With the guard taken out, 22 fail, and with 0.4.0's rule for filters, 3 do.
+It has no waits and no changes of role. Directed tests and the model cover those.

@@ -9,6 +9,9 @@
 namespace harbor {
 namespace {
 
+// A floor protects a log once that has recorded it.
+Task<> AwaitPolicy(Site& site) { co_await site.DescribeLogs(); }
+
 using Json = nlohmann::ordered_json;
 
 class HistorySet : public Verb {
@@ -40,10 +43,9 @@ class HistorySet : public Verb {
            "confirm that with --yes",
            DurationText(1ms * before.floor_ms));
     };
-    const auto await = [&](const Settings& stored) -> Task<> {
+    const auto await = [&](const Settings& stored) {
       Print(stored, before);
-      // A floor protects a log once that has recorded it.
-      co_await admin.site().DescribeLogs();
+      return AwaitPolicy(admin.site());
     };
     const ChangeWords words{"the new policy", "To undo it, run this again with the former values"};
     admin.Run(RecordAndAwait(admin.site(), words, change, await));
