@@ -13,4 +13,5 @@ Holders keep the note in memory, so a last node that has also restarted still wi
 
 **Wrong guesses** That one write just before the deaths would show it. After a lull, the holders were told at once.
 
-**Cost** One round trip within the site, with no sync, and one message to each holder, for each commit of a `3x` standby. It was not timed. Primaries and other codes pay nothing.
+**Cost** One round trip within the site, with no sync, and one message to each holder, for each commit of a `3x` standby. Primaries and other codes pay nothing.
+With both sites on one machine, one client's `SET` and `HARBOR.WAIT` took a median of 6.86 to 6.88 ms before, and 6.85 to 6.88 ms after, in three runs each. A real network and a heavy load were not tried.
