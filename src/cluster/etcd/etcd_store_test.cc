@@ -59,6 +59,13 @@ class EtcdTest : public testing::Test {
     return loop_.Run(Insist({.put = {{key, value}}})).revision;
   }
 
+  // Put may apply twice, if a slow disk makes it try again.
+  Revision PutOnce(const std::string& key, const Bytes& value) {
+    const auto stored = [&] { return loop_.Run(Insist({.get = {key}})).got.at(0).revision; };
+    loop_.Run(Insist({.expect = {{key, stored()}}, .put = {{key, value}}}));
+    return stored();
+  }
+
   void AwaitSeen(const Follower& follower, const std::string& key, const Bytes& value) {
     loop_.Run(Until([&] { return follower.seen.contains(key) && follower.seen.at(key) == value; }));
   }
@@ -144,7 +151,7 @@ TEST_F(OneMember, AWatchYieldsItsPrefixAndThenWhatChanges) {
 
   Revision since = all.through;
   for (const size_t size : {size_t{1}, kMiB, size_t{2}}) {
-    const Revision revision = Put("p/new", Bytes(size, 'x'));
+    const Revision revision = PutOnce("p/new", Bytes(size, 'x'));
     const auto changes = loop_.Run(store_.Watch("p/", since));
     ASSERT_EQ(changes.records.size(), 1);
     EXPECT_EQ(changes.records[0].value.size(), size);
