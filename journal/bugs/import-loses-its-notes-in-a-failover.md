@@ -10,6 +10,7 @@
 Where no notes are found but an earlier run is likely, and Harbor has one of the source's keys, the import refuses and asks for them.
 
 A model that tested this fix found that a restart after the failover erases the replication id. So any folder of notes now makes an earlier run likely.
+It also found that notes go stale while the other site leads. They now have the target's era, and the import asks if they missed one.
 
 **Test** `test_import_notes.py`, which has notes that 0.4.0 wrote, and `test_import_failovers.py`.
 

@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import socket
 
 import pytest
 
@@ -124,7 +125,7 @@ def test_sentinel_tells_of_a_failover_from_before_the_import(target, servers, ha
     wait_until(lambda: len(call(source.leader, "CLIENT", "LIST", "TYPE", "pubsub")) > 0)
     target.launch(source.leader, *CUTOVER)
     target.wait_for("Sentinel does not take")
-    assert not is_closed(source.leader)
+    assert not is_closed(source.leader) and "Read " not in target.log.read_text()
 
 
 @pytest.mark.parametrize("channels, reason", [("&*", "out of touch with its Sentinels"),
@@ -163,6 +164,18 @@ def test_a_flush_in_the_quiet_second_is_seen(target, servers):
         # So the stop begins with a second comparison, which the flush comes after.
         call(source, "BITFIELD", "session", "GET", "u8", 0)
         assert "flushed" in target.end(signal.SIGINT, expect=1)
+
+
+def test_a_replica_that_is_only_out_of_reach_holds_a_cutover_up(target, servers):
+    primary, replica = servers.start_with_replica("redis")
+    follow(target, primary)
+    servers.kill(replica)
+    wait_until(lambda: info(primary, "connected_slaves") == "0")
+    with socket.create_server(("127.0.0.1", int(replica.split(":")[1]))) as broken_path:
+        broken_path.settimeout(120)
+        target.running.send_signal(signal.SIGUSR1)
+        broken_path.accept()[0].close()
+    assert "may have taken over" in target.end(signal.SIGUSR1)
 
 
 def test_a_replica_that_has_died_holds_up_no_cutover(target, servers):

@@ -1,6 +1,7 @@
 """An import finds the notes of its earlier runs, and no other source's."""
 
 import re
+import shutil
 import signal
 import tarfile
 from pathlib import Path
@@ -117,8 +118,16 @@ def test_notes_that_were_left_at_the_other_site_are_asked_for(start_pair, server
     call(source, "MSET", *VOUCHERS)
     pair.run("primary", *command)
     notes = (pair.dir / "primary-imports").rename(tmp_path / "far-away")
+    stale = shutil.copytree(notes, tmp_path / "stale")
     pair.run("primary", "switchover", "--to", "dr")
     call(source, "DEL", "spent")
     assert "no notes of them were found" in pair.run("dr", *command, expect=1).stderr
     pair.run("dr", *command, "--notes", notes)
     assert sorted(contents_of_harbor(pair.client("dr"))[0]) == [b"changed", b"kept"]
+
+    # Notes that missed the other site's reign know nothing of what was imported there.
+    call(source, "SET", "later", 1)
+    pair.run("dr", *command, "--notes", notes)
+    pair.run("dr", "switchover", "--to", "primary")
+    stale.rename(pair.dir / "primary-imports")
+    assert "no notes of them were found" in pair.run("primary", *command, expect=1).stderr

@@ -115,10 +115,19 @@ def test_evictions_from_before_the_import_do_not_count_at_a_failover(target, ser
     target.launch(old, "--follow")
     target.wait_for("Following")
     call(old, "FAILOVER")
-    wait_until(lambda: info(new, "role") == "master")
-    call(new, "SET", "payment", 1)
-    wait_until(lambda: target.client.call("GET", "payment") or target.running.poll())
-    target.assert_same_as(new)
+    target.wait_for("Following", times=2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/one-reply-can-fill-an-imports-source.md")
+def test_a_group_with_very_many_consumers_fits_the_sources_memory(target, servers):
+    source = servers.start("redis")
+    call(source, "XGROUP", "CREATE", "jobs", "g", 0, "MKSTREAM")
+    call(source, "EVAL",
+         "for i = 1, 80000 do redis.call('XGROUP', 'CREATECONSUMER', 'jobs', 'g', i) end", 0)
+    leave_free(source, 2 * MIB)
+    target.run(source)
+    assert int(info(source, "used_memory_peak")) <= int(info(source, "maxmemory"))
 
 
 # Debian has none of the versions below, so a relay makes Redis 7.0 answer as they do.

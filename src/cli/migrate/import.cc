@@ -94,10 +94,13 @@ class Importer {
     if (!notes_) {
       notes_ = OpenNotes(options_.notes, source, target_);
       TellOfOtherKeys();
+      notes_->SetEra(target_.era());
     }
     Evictions evictions(source, succession_, *notes_, options_.allows_evictions);
     Session session({source, target_, *notes_, evictions, tally_, options_.may_replace},
                     succession_, console_);
+    // What would block the end should not cost two scans each time.
+    if (!options_.source.is_followed || console_.wants_cutover()) session.RequireNoSuccessor();
     if (!options_.source.is_followed) return session.CopyOnce();
     session.Follow();
     if (!console_.wants_cutover()) return session.EndIfQuiet();
@@ -116,6 +119,13 @@ class Importer {
       return others.size() < kExamples;
     });
     if (others.empty()) return;
+    const bool has_missed_a_reign = notes_->era() != 0 && target_.era() > notes_->era() + 1;
+    if (has_missed_a_reign && !options_.notes.was_named) {
+      Fail(Fault::kRefused,
+           "another site has led since the last run here. This cluster has keys such as {}, and no "
+           "notes of them were found. Name the folder of the latest run with --notes",
+           others[0]);
+    }
     console_.say(fmt::format("This cluster has keys of its own, such as {}. {}", ListText(others),
                              options_.may_replace
                                  ? "Those that the source has too will be overwritten."

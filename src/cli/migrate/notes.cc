@@ -86,7 +86,7 @@ void Notes::BeginPass() {
 }
 
 void Notes::Finish() {
-  source_ = {source_.lineage};
+  source_ = {.lineage = source_.lineage, .target_era = source_.target_era};
   Store(*db_, kSourceRow, source_);
   passes_.finished = passes_.last;
   Store(*db_, kPassesRow, passes_);
@@ -144,6 +144,10 @@ std::vector<Bytes> Notes::SomeKeysOfSource(size_t most) {
     return keys.size() < most;
   });
   return keys;
+}
+
+void Notes::SetEra(uint64_t era) {
+  if (std::exchange(source_.target_era, era) != era) Store(*db_, kSourceRow, source_);
 }
 
 void Notes::AddLineage(const Lineage& lineage) {

@@ -63,6 +63,9 @@ class Notes {
   KeyCount count() const;
   std::vector<Bytes> SomeKeysOfSource(size_t most);
 
+  // The target's, at the last run, or 0. A run in an era that they missed may have other notes.
+  uint64_t era() const { return source_.target_era; }
+  void SetEra(uint64_t era);
   void AddLineage(const Lineage& lineage);
   // Each server's count of evicted keys as this import last saw it, by run id.
   std::map<std::string, uint64_t> eviction_counts() const;
@@ -84,7 +87,8 @@ class Notes {
     // These two are of the import that has not succeeded yet. See evictions.h.
     std::map<std::string, uint64_t> evicted_by_run_id;
     bool has_met_evictions = false;
-    HARBOR_FIELDS(lineage, evicted_by_run_id, has_met_evictions);
+    uint64_t target_era = 0;
+    HARBOR_FIELDS(lineage, evicted_by_run_id, has_met_evictions, target_era);
   };
 
   // Shows the notes in order, while `visit` yields true.

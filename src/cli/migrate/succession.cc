@@ -6,7 +6,13 @@ namespace {
 // A replica reports to its primary every second, and the lag is in whole seconds.
 constexpr int64_t kMostLagSeconds = 2;
 
-load::Command WhoAreYou() { return {"INFO", "server", "replication"}; }
+load::Command WhoAreYou() { return {"INFO", "server", "replication", "stats"}; }
+
+// Only this shows that no server runs there. A lost route says nothing of the far side.
+bool IsRefusedConnection(const Error& error) {
+  return std::string_view(error.what())
+      .ends_with(std::make_error_code(std::errc::connection_refused).message());
+}
 
 bool AnyShardHas(const Source& source, const std::string& name, const std::string& value) {
   return std::ranges::any_of(source.infos(),
@@ -87,7 +93,7 @@ void Succession::RequireNoSuccessor(const Source& source) {
     Hear(source, address, reply);
     const Replica& replica = replicas_[address];
     if (!reply.ok()) {
-      const bool has_stopped = replica.has_followed && reply.Is(Fault::kUnreachable);
+      const bool has_stopped = replica.has_followed && IsRefusedConnection(reply.error());
       if (replica.is_vouched_for || has_stopped) continue;
       Fail(Fault::kUnavailable,
            "the replica {} has left its primary and does not answer, so it may have taken over",

@@ -17,7 +17,8 @@ class Target {
   ClusterId founder() const { return at_start_.founder(); }
   // That one, itself and its peers.
   std::set<ClusterId> kin() const;
-  bool was_promoted() const { return at_start_.era > 1; }
+  uint64_t era() const { return at_start_.era; }
+  bool was_promoted() const { return era() > 1; }
 
   // Throws kRefused unless every log is of the same cluster as at first, and of a primary. Throws
   // kUnavailable if one may have lost writes since the last call. For one thread.
