@@ -2,26 +2,14 @@
 
 import shutil
 import signal
-import socket
 
 import pytest
 
-from harness import ClusterClient, Connection, ReplyError, wait_until
-from harness.failovers import Watched
-from harness.imports import CLOSING, NEW_SCAN
+from harness import ClusterClient, Connection, wait_until
+from harness.imports import CLOSING, CUTOVER, NEW_SCAN, follow, is_closed
 from harness.sources import Relay, Tripwire, call, fill, info
 
-CUTOVER = ["--cutover", "--pause", "60s"]
 OVERFLOW = ["OVERFLOW", "FAIL", "INCRBY", "u8", "#9", -1]
-
-
-def is_closed(server):
-    return call(server, "CONFIG", "GET", "min-replicas-to-write")[1] != b"0"
-
-
-def follow(target, source):
-    target.launch(source, "--follow", "--pause", "60s")
-    target.wait_for("Following")
 
 
 @pytest.mark.parametrize("end", [signal.SIGUSR1, signal.SIGINT], ids=["cutover", "stop"])
@@ -100,56 +88,6 @@ def test_only_a_flush_of_its_own_database_starts_an_import_again(target, servers
     target.assert_same_as(source)
 
 
-def test_a_primary_whose_replica_has_taken_over_is_not_closed(target, servers):
-    old, new = servers.start_with_replica("redis")
-    follow(target, old)
-    call(new, "REPLICAOF", "NO", "ONE")
-    call(new, "SET", "payment", 1)
-    target.running.send_signal(signal.SIGUSR1)
-    target.wait_for("has become a primary")
-    assert not is_closed(old)
-    call(old, "REPLICAOF", *new.split(":"))
-    target.end(signal.SIGUSR1)
-    assert target.client.call("GET", "payment") == b"1" and is_closed(new)
-
-
-@pytest.mark.parametrize("has_password", [False, True])
-def test_sentinel_tells_of_a_failover_from_before_the_import(target, servers, has_password):
-    source = Watched(servers)
-    source.prepare()
-    # Sentinel cannot demote it now, as if that were still to come.
-    call(source.leader, "ACL", "SETUSER", "default", "-slaveof", "-replicaof")
-    source.promote()
-    if has_password:
-        call(source.sentinel, "ACL", "SETUSER", "default", ">secret")
-    wait_until(lambda: len(call(source.leader, "CLIENT", "LIST", "TYPE", "pubsub")) > 0)
-    target.launch(source.leader, *CUTOVER)
-    target.wait_for("Sentinel does not take")
-    assert not is_closed(source.leader) and "Read " not in target.log.read_text()
-
-
-@pytest.mark.parametrize("channels, reason", [("&*", "out of touch with its Sentinels"),
-                                              ("&__redis__:*", "lacks &__sentinel__:hello")])
-def test_a_sentinel_that_is_not_heard_gives_no_consent(target, servers, channels, reason):
-    source = servers.start("redis", "--user", "sentinel", "on", ">secret", "&*", "+@all")
-    call(source, "ACL", "SETUSER", "default", "resetchannels", channels)
-    with Connection(source, auth=["sentinel", "secret"]) as sentinel:
-        sentinel.call("SUBSCRIBE", "__sentinel__:hello")
-        target.launch(source, *CUTOVER)
-        target.wait_for(reason)
-        assert not is_closed(source)
-
-
-@pytest.mark.parametrize("has_password", [False, True])
-def test_a_watched_primary_whose_replica_is_down_is_cut_over(target, servers, has_password):
-    source = Watched(servers)
-    servers.kill(source.replica)
-    if has_password:
-        call(source.sentinel, "ACL", "SETUSER", "default", ">secret")
-    output = target.run(source.leader.replace("127.0.0.1", "localhost"), *CUTOVER)
-    assert has_password or f"{source.replica} could not be closed" in output
-
-
 def test_a_flush_in_the_quiet_second_is_seen(target, servers):
     source = servers.start("redis")
     call(source, "SET", "session", 1, "EX", 9000)
@@ -164,37 +102,6 @@ def test_a_flush_in_the_quiet_second_is_seen(target, servers):
         # So the stop begins with a second comparison, which the flush comes after.
         call(source, "BITFIELD", "session", "GET", "u8", 0)
         assert "flushed" in target.end(signal.SIGINT, expect=1)
-
-
-def test_a_replica_that_is_only_out_of_reach_holds_a_cutover_up(target, servers):
-    primary, replica = servers.start_with_replica("redis")
-    follow(target, primary)
-    servers.kill(replica)
-    wait_until(lambda: info(primary, "connected_slaves") == "0")
-    with socket.create_server(("127.0.0.1", int(replica.split(":")[1]))) as broken_path:
-        broken_path.settimeout(120)
-        target.running.send_signal(signal.SIGUSR1)
-        broken_path.accept()[0].close()
-    assert "may have taken over" in target.end(signal.SIGUSR1)
-
-
-def test_a_replica_that_has_died_holds_up_no_cutover(target, servers):
-    primary, replica = servers.start_with_replica("redis")
-    follow(target, primary)
-    servers.kill(replica)
-    assert f"{replica} could not be closed" in target.end(signal.SIGUSR1)
-
-
-def test_the_source_stays_closed_after_a_failover_or_a_restart(target, servers):
-    primary, replica = servers.start_with_replica("valkey")
-    assert "would take writes after a restart" in target.run(primary, *CUTOVER)
-    call(replica, "REPLICAOF", "NO", "ONE")
-    saved = servers.start_from_file([])
-    assert "CONFIG REWRITE" in target.run(saved, *CUTOVER)
-    servers.restart(saved)
-    for server in (replica, saved):
-        with pytest.raises(ReplyError, match="NOREPLICAS"):
-            call(server, "SET", "late", 1)
 
 
 def test_a_stalled_harbor_keeps_no_source_closed(target, servers):

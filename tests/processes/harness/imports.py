@@ -3,12 +3,13 @@
 import re
 
 from harness.command import harbor
-from harness.sources import assert_same, contents_of, contents_of_harbor
+from harness.sources import assert_same, call, contents_of, contents_of_harbor
 from harness.waiting import wait_until
 
 # What an import sends as it closes its source, and as it begins a pass.
 CLOSING = b"\r\n1000000\r\n"
 NEW_SCAN = b"$4\r\nSCAN\r\n$1\r\n0"
+CUTOVER = ["--cutover", "--pause", "60s"]
 SMALL_SITE = ["--role", "primary", "--nodes", 4, "--domain-per-node", "--logs", 4]
 
 
@@ -43,6 +44,15 @@ class Target:
 
     def assert_same_as(self, *primaries):
         assert_same(contents_of_harbor(self.site.client()), contents_of(*primaries))
+
+
+def is_closed(server):
+    return call(server, "CONFIG", "GET", "min-replicas-to-write")[1] != b"0"
+
+
+def follow(target, source):
+    target.launch(source, "--follow", "--pause", "60s")
+    target.wait_for("Following")
 
 
 def named_keys(output):
