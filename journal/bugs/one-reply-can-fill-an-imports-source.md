@@ -1,6 +1,4 @@
-# One reply can still fill an import's source
-
-**Open.**
+# One reply could fill an import's source
 
 **Found by** a model that tested [the fix for the source's memory](import-fills-its-sources-memory.md).
 
@@ -8,6 +6,8 @@
 
 **Cause** `XINFO STREAM FULL` lists all consumers at once, and Redis cannot page them. `MEMORY USAGE` gives a list's compressed size. Redis evicts at the next command, which may be the import's own `INFO`.
 
-**Tried** Sizing pages by the unread bytes and elements, which covers neither. Still to try: count the consumers with `XINFO GROUPS` and name a stream that cannot fit, and keep a list's pages small if `list-compress-depth` is set.
+**Fix** A large stream's consumers are counted first, and it is named if their list cannot fit. Where `list-compress-depth` is set, a list is reckoned at the most that it could unpack to. A source that forbids `CONFIG GET` does not show that setting.
 
-**Test** `test_a_group_with_very_many_consumers_fits_the_sources_memory`, which is expected to fail.
+**Test** `test_a_group_with_very_many_consumers_fits_the_sources_memory`, `test_elements_that_grow_unforeseen_cause_no_eviction`.
+
+**Cost** Such a stream needs a higher `maxmemory`, and compressed lists are read in smaller pages.

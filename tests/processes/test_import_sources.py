@@ -41,13 +41,16 @@ def test_a_nearly_full_source_evicts_nothing(target, servers, shape):
     target.assert_same_as(source)
 
 
-def test_a_stream_whose_last_nodes_are_large_causes_no_eviction(target, servers):
-    source = start_filled(servers, "growing messages", "--stream-node-max-entries", 2)
-    call(source, "XADD", "events", "*", "body", "small")
-    leave_free(source, 4 * MIB)
+@pytest.mark.parametrize("add, small, large, size", [
+    ("'XADD', 'k', '*', 'body'", 55_000, 200, 100_000), ("'RPUSH', 'k'", 600, 400, 100_000)],
+    ids=["stream", "compressed list"])
+def test_elements_that_grow_unforeseen_cause_no_eviction(target, servers, add, small, large, size):
+    source = servers.start("redis", "--maxmemory-policy", "allkeys-lru", "--list-compress-depth", 1)
+    for count, value in ((small, "x"), (large, "x" * size), (1, "x")):
+        call(source, "EVAL", f"for i = 1, {count} do redis.call({add}, ARGV[1]) end", 0, value)
+    leave_free(source, 8 * MIB)
     target.run(source)
-    assert info(source, "evicted_keys") == "0"
-    assert target.client.call("XLEN", "events") == 3001
+    assert int(info(source, "used_memory_peak")) <= int(info(source, "maxmemory"))
 
 
 @pytest.mark.parametrize("hidden", [[], ["--rename-command", "CONFIG", ""]], ids=["told", "hidden"])
@@ -118,16 +121,16 @@ def test_evictions_from_before_the_import_do_not_count_at_a_failover(target, ser
     target.wait_for("Following", times=2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/one-reply-can-fill-an-imports-source.md")
 def test_a_group_with_very_many_consumers_fits_the_sources_memory(target, servers):
     source = servers.start("redis")
     call(source, "XGROUP", "CREATE", "jobs", "g", 0, "MKSTREAM")
     call(source, "EVAL",
          "for i = 1, 80000 do redis.call('XGROUP', 'CREATECONSUMER', 'jobs', 'g', i) end", 0)
     leave_free(source, 2 * MIB)
-    target.run(source)
+    assert named_keys(target.run(source, expect=1)) == ["jobs"]
     assert int(info(source, "used_memory_peak")) <= int(info(source, "maxmemory"))
+    leave_free(source, 64 * MIB)
+    target.run(source)
 
 
 # Debian has none of the versions below, so a relay makes Redis 7.0 answer as they do.

@@ -15,6 +15,7 @@ using load::Reply;
 constexpr size_t kShortStringBytes = 16 * kKiB;
 constexpr size_t kPageBytes = 512 * kKiB;
 constexpr size_t kLargeElementBytes = kMiB;
+constexpr size_t kMostCompression = 90;  // Of LZF.
 constexpr size_t kMostPageElements = 4096;
 constexpr int kMostBeginnings = 30;
 
@@ -88,6 +89,7 @@ size_t KeyPager::ExpectedBytes() const {
     case Step::kType:
     case Step::kLength:
     case Step::kSize:
+    case Step::kGroups:
     case Step::kCount:
     case Step::kDeadline:
       return least;
@@ -136,6 +138,8 @@ Question KeyPager::Next() const {
       return {slot_,
               {"MEMORY", "USAGE", key(), "SAMPLES",
                IsOrdered() && wanted_ == Wanted::kAll ? "0" : "512"}};
+    case Step::kGroups:
+      return {slot_, {"XINFO", "GROUPS", key()}};
     case Step::kCount:
       return {slot_, {CommandToCount(part_.type), key()}};
     case Step::kElements:
@@ -184,6 +188,7 @@ void KeyPager::HearNext(Reply reply) {
   if (step_ == Step::kDeadline) return HearDeadline(reply.AsInteger());
   if (step_ == Step::kStreamState) return HearStreamState(reply);
   if (part_.type == KeyType::kString) return HearString(std::move(reply));
+  if (step_ == Step::kGroups) return HearGroups(reply);
   if (step_ == Step::kCount) {
     paging_->all_elements = reply.AsInteger();
     step_ = Step::kElements;
@@ -261,10 +266,25 @@ KeyPager::Step KeyPager::FirstStepOfCollection() const {
 void KeyPager::HearSize(const Reply& reply) {
   const size_t page_bytes = PageBytes();
   paging_->unread_bytes = reply.IsError() ? page_bytes : std::max<int64_t>(reply.integer, 0);
+  if (part_.type == KeyType::kList && source_->compresses_lists())
+    paging_->unread_bytes *= kMostCompression;
   step_ = FirstStepOfCollection();
-  if (paging_->unread_bytes < page_bytes || step_ != Step::kElements) return;
+  if (paging_->unread_bytes < page_bytes) return;
   paging_->count = 1;
-  step_ = Step::kCount;
+  step_ = part_.type == KeyType::kStream ? Step::kGroups : Step::kCount;
+}
+
+// No command lists consumers in pages.
+void KeyPager::HearGroups(const Reply& reply) {
+  constexpr size_t kBytesPerConsumer = 200;
+  size_t consumers = 0;
+  for (const Reply& group : reply.items) {
+    consumers += Named(group, "consumers").AsInteger();
+  }
+  if (consumers * kBytesPerConsumer > std::max(source_->room().free() / 2, kPageBytes))
+    failure_ =
+        fmt::format("the source has too little free memory to list its {} consumers", consumers);
+  step_ = wanted_ == Wanted::kAll ? Step::kCount : Step::kStreamState;
 }
 
 void KeyPager::HearString(Reply reply) {

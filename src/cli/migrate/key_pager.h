@@ -44,6 +44,7 @@ class KeyPager {
     kLength,
     kLongString,
     kSize,
+    kGroups,
     kCount,
     kElements,
     kElementDeadlines,
@@ -80,6 +81,7 @@ class KeyPager {
   void HearError(const load::Reply& reply);
   void HearType(BytesView name);
   void HearSize(const load::Reply& reply);
+  void HearGroups(const load::Reply& reply);
   void HearString(load::Reply reply);
   void HearLongString(load::Reply reply);
   void ChooseNextPiece();

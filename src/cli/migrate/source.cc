@@ -144,9 +144,12 @@ void Source::LearnAbilities(const std::string& shard) {
   if (!known.At(0).items.empty()) types_with_deadlines_.insert(KeyType::kHash);
   if (!known.At(1).items.empty()) types_with_deadlines_.insert(KeyType::kSet);
   // Where CONFIG is forbidden, the room learns this limit from dropped connections.
-  const load::Reply limit =
-      client_.Call(shard, {"CONFIG", "GET", "maxmemory-clients"}, kSourcePatience);
-  if (!limit.items.empty()) client_limits_[shard] = limit.At(1).text;
+  const auto setting = [&](const char* name) {
+    const load::Reply reply = client_.Call(shard, {"CONFIG", "GET", name}, kSourcePatience);
+    return reply.items.empty() ? "" : reply.At(1).text;
+  };
+  client_limits_[shard] = setting("maxmemory-clients");
+  compresses_lists_ |= NumberAt(setting("list-compress-depth")) > 0;
 }
 
 void Source::ReadInfo(const std::string& shard) {

@@ -35,6 +35,7 @@ class Source {
   const ClusterView& first_view() const { return surveys_.at(shards_[0]).view; }
   // Whether an element of such a collection can have a deadline there.
   bool HasDeadlinesIn(KeyType type) const { return types_with_deadlines_.contains(type); }
+  bool compresses_lists() const { return compresses_lists_; }
   // How far the clock of the key's server is ahead of the target's date. It is 0 if they are close,
   // so that deadlines are then carried exactly.
   int64_t SkewOf(BytesView key) const;
@@ -76,6 +77,7 @@ class Source {
   load::Client client_;
   std::atomic<int64_t> target_offset_ms_;
   std::set<KeyType> types_with_deadlines_;
+  bool compresses_lists_ = false;
   std::vector<std::string> shards_;
   std::map<std::string, Survey> surveys_;  // The first.
   std::map<std::string, ServerInfo> infos_;
