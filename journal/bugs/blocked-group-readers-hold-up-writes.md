@@ -11,3 +11,5 @@
 **Test** `BlockingTest.AMessageWakesFewOfEachGroupAndNoneIsLeftUnread`.
 
 **Cost** One vain try for each waiter that leaves.
+
+**What the fix broke** A deletion also woke only one, so most readers missed their `NOGROUP` if the group was made again at once. A model found that. A deletion now wakes all, as `BlockingTest.ADeletionWakesAllOfAGroupAtOnce` checks.

@@ -243,6 +243,18 @@ TEST_F(BlockingTest, AMessageWakesFewOfEachGroupAndNoneIsLeftUnread) {
   EXPECT_EQ(node().counters.blocked, 0);
 }
 
+TEST_F(BlockingTest, ADeletionWakesAllOfAGroupAtOnce) {
+  caller.Ask("XGROUP CREATE b g $ MKSTREAM");
+  for (int i = 0; i < 10; ++i) {
+    Blocked("XREADGROUP GROUP g ann BLOCK 0 STREAMS b >");
+  }
+  router.log(0).manual = true;
+  caller.Send("DEL b");
+  router.log(0).RunNext();
+  EXPECT_EQ(caller.Replies(), ":1");
+  EXPECT_EQ(router.log(0).pending.size(), 10);
+}
+
 TEST_F(BlockingTest, NothingBlocksInATransactionOrAScript) {
   EXPECT_EQ(caller.Ask("MULTI;BLPOP b 0;EXEC"), "+OK +QUEUED *1 *-1");
   EXPECT_EQ(caller.Ask("EVAL \"return redis.call('BZPOPMIN',KEYS[1],0)\" 1 b"), "$-1");

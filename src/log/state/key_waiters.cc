@@ -45,7 +45,7 @@ void KeyWaiters::Line::WakeReaders() const {
   std::unordered_map<BytesView, uint64_t> woken_of;
   for (const Waiter* waiter : waiters) {
     if (waiter->type_ != KeyType::kStream) continue;
-    if (!waiter->group_) {
+    if (!waiter->group_ || lost_group) {
       waiter->wake_();
     } else if (uint64_t& woken = woken_of[*waiter->group_]; woken == 0 || woken < new_messages) {
       woken += waiter->wake_();
@@ -67,6 +67,7 @@ void KeyWaiters::Note(const Run& run) {
     if (!std::exchange(line.changed, true)) changed.push_back(&line);
     line.new_messages += is_message;
     if (is_message) return;
+    line.lost_group |= IsDelete(effect.kind);
     line.type = traits.type;
     line.size = effect.field_count;
   });
@@ -75,6 +76,7 @@ void KeyWaiters::Note(const Run& run) {
     line->WakeFirst();
     if (line->stream_waiters > 0) line->WakeReaders();
     line->new_messages = 0;
+    line->lost_group = false;
   }
 }
 

@@ -56,6 +56,7 @@ class KeyWaiters {
     uint64_t size = 0;
     bool changed = false;       // By the run that is being noted.
     uint64_t new_messages = 0;  // Likewise.
+    bool lost_group = false;    // Likewise. All must hear that before it is made again.
 
     void WakeFirst() const;
     void WakeReaders() const;
