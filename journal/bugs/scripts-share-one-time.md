@@ -6,8 +6,10 @@
 
 **Cause** A script's `TIME` was its batch's, in whole milliseconds.
 
-**Fix** The log's workspace hands each script that asks a later microsecond than the last. A script takes longer than that, so the time cannot run ahead for long. Deadlines keep the batch's millisecond.
+**Fix** The node gives each `TIME` a later microsecond than the last. A script takes longer than that, so the time cannot run ahead for long. Deadlines keep the batch's millisecond.
 
 **Test** `ScriptsTest.EachHasATimeOfItsOwn`.
 
 **Cost** None.
+
+**What the fix broke** At first only the log's turn counted microseconds, so a read after a write saw time go back. A model found that. `ScriptsTest.TimeDoesNotGoBackAfterOne` checks it.

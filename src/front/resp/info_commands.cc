@@ -90,7 +90,7 @@ void ConfigGet(Client& client, Args args, Reply& reply) {
 }
 
 void Time(Client& client, Args /*args*/, Reply& reply) {
-  ReplyTime(client.node.router.Date() * 1000, reply);
+  ReplyTime(client.node.jobs->scripts.shown_time().NextUs(client.node.router.Date()), reply);
 }
 
 void ReplyRole(Client& client, Args /*args*/, Reply& reply) {

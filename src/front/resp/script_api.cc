@@ -28,9 +28,9 @@ struct Run {
   uint64_t last_cursor = 0;
   std::optional<int64_t> date_us;
 
-  // Scripts name things by TIME, so those of one commit must not share it.
+  // It stands still during the run.
   int64_t DateUs() {
-    if (!date_us) date_us = call.data.time().Date() * 1000 + call.data.TakeMicroseconds();
+    if (!date_us) date_us = call.scripts.shown_time().NextUs(call.data.time().Date());
     return *date_us;
   }
 };

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "front/resp/command.h"
+#include "front/resp/shown_time.h"
 
 struct lua_State;
 
@@ -44,6 +45,8 @@ class Scripts {
   // Throws as any command does, but leaves it to the caller to undo the script's changes.
   void Run(const Script& script, const Call& call, WriteCheck check_write);
 
+  ShownTime& shown_time() { return shown_time_; }
+
  private:
   using Recent = std::list<std::shared_ptr<const Script>>;
 
@@ -53,6 +56,7 @@ class Scripts {
   void Erase(Recent::iterator place);
 
   const Duration time_limit_;
+  ShownTime shown_time_;
   std::mutex mutex_;
   Recent recent_;  // The latest first.
   std::map<std::string_view, Recent::iterator> by_sha_;

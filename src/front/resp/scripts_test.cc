@@ -56,6 +56,18 @@ TEST_F(ScriptsTest, OneLongCommandCannotOutlastTheLimit) {
               StartsWith("-ERR script exceeded the limit of 50 ms"));
 }
 
+TEST_F(ScriptsTest, TimeDoesNotGoBackAfterOne) {
+  const Bytes now = "local t = redis.call('TIME') return t[1] * 1e6 + t[2]";
+  const Bytes write = Encode({"EVAL", now, "1", "a"});
+  caller().session().Feed(write + write);
+  caller().session().Step();
+  world.RunFor(1us);
+  std::istringstream replies(Eval(now, "EVAL_RO"));
+  const std::vector<std::string> times{std::istream_iterator<std::string>(replies), {}};
+  ASSERT_EQ(times.size(), 3);
+  EXPECT_TRUE(std::ranges::is_sorted(times));
+}
+
 TEST_F(ScriptsTest, OneThatFailsChangesNothing) {
   options.script_timeout = 200ms;
   options.max_reply_bytes = 2 * kMiB;

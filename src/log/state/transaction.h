@@ -63,8 +63,6 @@ class Transaction {
 
   // The moment at which the job runs. It makes deadlines, and tells what is left of them.
   virtual const LogTime& time() const = 0;
-  // Microseconds to add to that moment. In the log's turn, each call gives a later sum.
-  virtual int64_t TakeMicroseconds() { return 0; }
 
   virtual Key Get(BytesView key) = 0;
   // `key` must be a collection with such members, here and in the scans of one.

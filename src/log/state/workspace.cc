@@ -91,12 +91,6 @@ class LogWorkspace final : public Workspace, private KeyReader {
     return batch_bytes() >= kFullCommitBytes || batch_bytes() - log_.batch_bytes() > patch_bytes_;
   }
 
-  int64_t TakeMicroseconds() override {
-    const int64_t now_us = time_.now_ms * 1000;
-    last_taken_us_ = std::max(now_us, last_taken_us_ + 1);
-    return last_taken_us_ - now_us;
-  }
-
   void SetString(BytesView key, BytesView value, Deadline deadline) override {
     if (disks_full_) return log_.Spoil(DisksFull());
     if (may_have_hashes_) DropCollection(key, StoredHash(key));
@@ -367,7 +361,6 @@ class LogWorkspace final : public Workspace, private KeyReader {
   FormatLevel level_ = FormatLevel::kNewest;
   uint64_t rows_allowed_ = UINT64_MAX;
   uint64_t rows_passed_ = 0;
-  int64_t last_taken_us_ = 0;
   bool may_have_hashes_ = false;
 };
 

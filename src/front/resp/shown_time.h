@@ -1,0 +1,28 @@
+#pragma once
+
+#include <mutex>
+
+#include "core/base/types.h"
+
+namespace harbor::resp {
+
+// What TIME answers on a node. Dates come in milliseconds, and a commit's scripts share one, but
+// programs name and order things by TIME. So each answer is later than the last. For any thread.
+class ShownTime {
+ public:
+  int64_t NextUs(WallMs date_ms) {
+    const std::lock_guard lock(mutex_);
+    const int64_t date_us = date_ms * 1000;
+    const bool goes_on = date_us <= last_us_ && last_us_ - date_us < kMostAheadUs;
+    return last_us_ = goes_on ? last_us_ + 1 : date_us;
+  }
+
+ private:
+  // A date that is further back has been set back, and is followed.
+  static constexpr int64_t kMostAheadUs = 250'000;
+
+  std::mutex mutex_;
+  int64_t last_us_ = 0;
+};
+
+}  // namespace harbor::resp
