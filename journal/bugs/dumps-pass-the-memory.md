@@ -6,7 +6,7 @@
 
 **Cause** Each dump was built in a private string, and asked the clients' budget only when it was whole.
 
-**Fix** It asks after each part.
+**Fix** It asks before it copies each element. Asking after each part was not enough for one element of 15 MB, as a model then showed.
 
 **Test** `CollectionsTest.ADumpAsksForRoomAsItGrows`.
 

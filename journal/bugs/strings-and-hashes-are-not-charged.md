@@ -10,4 +10,6 @@
 
 **Test** `CollectionsTest.LongStringsAndFieldsCountTowardsTheLimitOfATransaction`, `ALongReadOfAHashLeavesTheLogsTurn` and `ASetWithinTheLimitsCanBeRenamed`.
 
-**Cost** A transaction or script that may write is now refused once it has read 512 MiB of strings, or a million fields.
+**Cost** A transaction or script that may write is now refused once it has looked up 8 GiB of strings, or a million fields.
+
+**What the fix broke** Strings first counted like scanned rows, which refused a `DEL` of 33 large ones, and 1,000 appends to 600 kB. They now count a sixteenth. The model that found this also stalled a log with scans over removed members, and with a costly `MATCH`. Both now count, and each has a test beside the others.

@@ -116,7 +116,9 @@ std::optional<Bytes> Dump(Transaction& data, BytesView key,
   ValueWriter writer;
   PartCursor cursor;
   do {
-    const KeyPart part = ReadPart(data, key, cursor);
+    // An item is held twice: as it was read, and as it is written.
+    const KeyPart part =
+        ReadPart(data, key, cursor, [&](size_t bytes) { reserve(dump.size() + 2 * bytes); });
     if (part.type == KeyType::kNone) return std::nullopt;
     if (part.first) dump += CodeOf(part.type);
     writer.Append(dump, part);
@@ -129,7 +131,6 @@ std::optional<Bytes> Dump(Transaction& data, BytesView key,
       Fail(Fault::kInvalid, "the dump would be over the limit of {} MiB; use 'harbor export'",
            kMaxValueBytes / kMiB);
     }
-    reserve(dump.size());
   } while (cursor.kind);
   return dump;
 }

@@ -211,7 +211,7 @@ TEST_F(CollectionsTest, LongStringsAndFieldsCountTowardsTheLimitOfATransaction) 
   caller.SendBytes(Encode({"SET", "b", Bytes(kMiB, 'x')}) +
                    Encode({"HSET", "{b}h", "f", Bytes(kMiB, 'x')}));
   for (const char* read : {"'STRLEN','b'", "'HSTRLEN','{b}h','f'"}) {
-    EXPECT_THAT(caller.Ask(fmt::format("EVAL \"for i=1,600 do redis.call({}) end\" 1 b", read)),
+    EXPECT_THAT(caller.Ask(fmt::format("EVAL \"for i=1,9000 do redis.call({}) end\" 1 b", read)),
                 HasSubstr("-ERR a write, transaction or script may pass over at most"));
   }
 }
@@ -252,6 +252,34 @@ TEST_F(CollectionsTest, ADumpAsksForRoomAsItGrows) {
   const size_t jobs = router.log(0).jobs;
   EXPECT_THAT(caller.Ask("DUMP b"), HasSubstr("-ERR the dump would be over the limit"));
   EXPECT_EQ(router.log(0).jobs, jobs + 2) << "the first must stop for lack of room";
+}
+
+TEST_F(CollectionsTest, ManyShortAppendsToALongStringFitOneTransaction) {
+  caller.SendBytes(Encode({"SET", "b", Bytes(600'000, 'x')}));
+  std::string commands = "MULTI;";
+  for (int i = 0; i < 1000; ++i) {
+    commands += "APPEND b x;";
+  }
+  EXPECT_THAT(caller.Ask(commands + "EXEC"), EndsWith(":601000"));
+}
+
+TEST_F(CollectionsTest, ACostlyPatternCountsTowardsTheLimitOfATransaction) {
+  for (char first = 'a'; first < 'q'; ++first) {
+    caller.SendBytes(Encode({"SADD", "b", first + Bytes(60'000, 'x')}));
+  }
+  EXPECT_THAT(caller.Ask(fmt::format("MULTI;SET {{b}}x 1;SSCAN b 0 MATCH *{:y>1000};EXEC", "")),
+              HasSubstr("-ERR a write, transaction or script may pass over at most"));
+}
+
+TEST_F(CollectionsTest, RemovedMembersCountTowardsTheLimitOfATransaction) {
+  AskWithNumbers({"SADD", "b"}, 11'000);
+  caller.Ask("MULTI");
+  AskWithNumbers({"SREM", "b"}, 10'000);
+  std::string commands;
+  for (int i = 0; i < 300; ++i) {
+    commands += "SSCAN b 0 COUNT 2000 MATCH x;";
+  }
+  EXPECT_THAT(caller.Ask(commands + "EXEC"), HasSubstr("may pass over at most"));
 }
 
 TEST_F(CollectionsTest, AMemberThatIsTooLongChangesNothing) {

@@ -90,6 +90,12 @@ class PageMeter {
   size_t bytes_ = 0;
 };
 
+// At worst, the whole pattern is tried at each byte of the name.
+bool MatchesCounted(Transaction& data, BytesView pattern, BytesView name) {
+  data.CountWork(pattern.size() * name.size());
+  return GlobMatches(pattern, name);
+}
+
 // Members go in the order of their names, which no write or promotion can change.
 void ReplyMembers(const Call& call, MemberKind kind, const ScanOptions& options, uint64_t cursor,
                   const Cursors::Place& place) {
@@ -97,7 +103,7 @@ void ReplyMembers(const Call& call, MemberKind kind, const ScanOptions& options,
   std::vector<Bytes> items;
   const auto visit = [&](BytesView name, BytesView value) {
     if (!meter.Admit(name.size() + value.size())) return false;
-    if (!GlobMatches(options.pattern, name)) return true;
+    if (!MatchesCounted(call.data, options.pattern, name)) return true;
     items.emplace_back(name);
     if (kind == MemberKind::kScore) items.push_back(ScoreText(DecodeScore(value)));
     if (kind == MemberKind::kField && options.values) items.emplace_back(value);
@@ -130,13 +136,14 @@ void ScanByName(const Call& call) {
 }
 
 // Nothing if the set does not fit one page. Unlike a scan by name, it meets no removed member.
-std::optional<std::vector<Bytes>> WholeSmallSet(const MemberSet& set, BytesView pattern) {
+std::optional<std::vector<Bytes>> WholeSmallSet(Transaction& data, const MemberSet& set,
+                                                BytesView pattern) {
   if (set.size() > kSmallSetMembers) return std::nullopt;
   PageMeter meter(kSmallSetMembers);
   std::vector<Bytes> items;
   bool fits = true;
   set.Visit([&](BytesView member) {
-    if (GlobMatches(pattern, member)) items.emplace_back(member);
+    if (MatchesCounted(data, pattern, member)) items.emplace_back(member);
     return fits = meter.Admit(member.size());
   });
   return fits ? std::optional(std::move(items)) : std::nullopt;
@@ -148,7 +155,7 @@ void SScan(const Call& call) {
   const auto set = Open<MemberSet>(call);
   if (!set.exists()) return ReplyPage(call.reply, 0, {});
   const ScanOptions options = ParseOptions(call.args.subspan(3), Type::kSet);
-  if (const auto whole = WholeSmallSet(set, options.pattern))
+  if (const auto whole = WholeSmallSet(call.data, set, options.pattern))
     return ReplyPage(call.reply, 0, *whole);
   const Cursors::Place start = StartOf(Type::kSet, call.args[1]);
   const std::optional<Cursors::Place> place = call.cursors.Find(cursor);

@@ -188,7 +188,8 @@ bool AddToCollection(Transaction& data, const KeyPart& part) {
 
 }  // namespace
 
-KeyPart ReadPart(Transaction& data, BytesView key, PartCursor& cursor) {
+KeyPart ReadPart(Transaction& data, BytesView key, PartCursor& cursor,
+                 const std::function<void(size_t)>& reserve) {
   Transaction::Key found = data.Get(key);
   const PartCursor start = std::exchange(cursor, {});
   KeyPart part{.key = Bytes(key), .type = found.type, .first = !start.kind, .before = start.before};
@@ -202,6 +203,7 @@ KeyPart ReadPart(Transaction& data, BytesView key, PartCursor& cursor) {
     data.ScanMembers(key, range, ScanOrder::kAscending, [&](BytesView name, BytesView value) {
       part.last = bytes < KeyPart::kFullBytes;
       if (part.last) {
+        reserve(bytes + name.size() + value.size());
         bytes += part.items.emplace_back(ItemOf(kind, name, value, data.time())).BytesUnder(key);
       } else {
         cursor = {kind, Bytes(name), part.before + part.elements()};

@@ -16,8 +16,11 @@ struct PartCursor {
 };
 
 // Moves `cursor` on, and after the last part resets it. Parts fit together only if the key does not
-// change between them.
-KeyPart ReadPart(Transaction& data, BytesView key, PartCursor& cursor);
+// change between them. `reserve` is told of the part's size before each item is copied, and may
+// throw.
+KeyPart ReadPart(
+    Transaction& data, BytesView key, PartCursor& cursor,
+    const std::function<void(size_t)>& reserve = [](size_t) {});
 // Reads all of the key.
 KeyDigest DigestOf(Transaction& data, BytesView key);
 

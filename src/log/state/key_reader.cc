@@ -7,6 +7,8 @@ namespace {
 
 // Of a page, deleted ones included.
 constexpr size_t kMostRows = 10'000;
+// Looking a string up only copies it, which is so many times quicker than scanning as many bytes.
+constexpr size_t kCopySpeedup = 16;
 constexpr uint64_t kReadsPerCheck = 64;
 
 RowKind RowKindOf(KeyType type) {
@@ -39,7 +41,7 @@ Transaction::Key KeyReader::StoredString(BytesView key) {
   const Bytes row_key = RowKey(RowKind::kString, key);
   std::optional<Bytes> stored = rows().Get(row_key);
   if (!stored) return {};
-  Count(0, stored->size());
+  Count(0, stored->size() / kCopySpeedup);
   const Row row = ParseRow(row_key, *stored);
   stored->erase(0, stored->size() - row.value.size());
   return {.type = Type::kString, .deadline = row.deadline, .value = std::move(*stored)};
@@ -106,8 +108,10 @@ void KeyReader::ScanMembers(BytesView key, const MemberRange& range, ScanOrder o
 std::optional<Bytes> KeyReader::ScanMemberPage(BytesView key, MemberKind member, BytesView from,
                                                const FieldVisitor& visit) {
   const Bytes prefix = MemberRowKey(key, member);
+  size_t deleted = 0;
   const auto next = ScanPage(rows(), prefix + Bytes(from), PrefixEnd(prefix), kMostRows,
-                             Counting(prefix.size(), visit));
+                             Counting(prefix.size(), visit), &deleted);
+  Count(deleted, 0);
   if (!next) return std::nullopt;
   return next->substr(prefix.size());
 }

@@ -20,6 +20,7 @@ class KeyReader : public Transaction {
   std::optional<Bytes> ScanKeys(Type type, BytesView from, const KeyVisitor& visit) final;
   uint64_t EstimateKeys(Type type) final;
   void Prefetch(std::span<const ReadHint> hints) final;
+  void CountWork(size_t bytes) final { Count(0, bytes); }
   void SetRowCheck(std::function<void()> check) final { row_check_ = std::move(check); }
 
  protected:

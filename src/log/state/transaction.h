@@ -91,6 +91,8 @@ class Transaction {
   // In the log's turn, lets reads and ChangeMembers pass over this many rows from now on. A large
   // row counts as several. A string or field that is looked up by name counts only by its size.
   virtual void AllowRows(uint64_t /*rows*/) {}
+  // Counts a command's own work, as if it had read so many bytes.
+  virtual void CountWork(size_t bytes) = 0;
   // Has `check` called every so many rows, until it is replaced. It throws to end a command.
   virtual void SetRowCheck(std::function<void()> check) = 0;
   // Runs reads that the size of an entry bounds, and that do not count for AllowRows.
