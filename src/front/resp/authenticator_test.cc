@@ -2,7 +2,9 @@
 
 #include "front/resp/authenticator.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+#include <openssl/sha.h>
 
 #include "core/runtime/promise.h"
 #include "testkit/world/world.h"
@@ -31,6 +33,14 @@ class AuthenticatorTest : public testing::Test {
 
 TEST_F(AuthenticatorTest, APasswordWithZerosAddedIsWrong) {
   EXPECT_FALSE(Admits(Begin(clients, "pay", BytesView("new\0\0", 5))));
+}
+
+TEST(OpenBugOfPasswords, TheDigestOfALongOneLogsIn) {
+  const std::vector<uint8_t> password(80, 'p');
+  Bytes digest(SHA256_DIGEST_LENGTH, '\0');
+  SHA256(password.data(), password.size(), reinterpret_cast<uint8_t*>(digest.data()));
+  const std::string hash = HashPassword(Bytes(password.begin(), password.end()));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(PasswordMatches(digest, hash)), "digest");
 }
 
 TEST_F(AuthenticatorTest, AWrongPasswordThatIsTriedAgainWaitsForNoHash) {

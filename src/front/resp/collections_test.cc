@@ -1,5 +1,7 @@
 // What lists, sets, sorted sets and streams do that no comparison with Redis can show.
 
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "testkit/fakes/session_fixture.h"
@@ -300,6 +302,15 @@ TEST_F(CollectionsTest, CommandTellsLibrariesWhereTheKeysAre) {
   EXPECT_EQ(caller.Ask("COMMAND GETKEYS XINFO STREAM a"), "*1 $1 a");
   EXPECT_THAT(caller.Ask("COMMAND GETKEYS XINFO HELP"), StartsWith("-ERR The command has no key"));
   EXPECT_THAT(caller.Ask("COMMAND INFO blmpop"), HasSubstr("+write +blocking +movablekeys"));
+}
+
+using OpenBugOfSets = CollectionsTest;
+
+TEST_F(OpenBugOfSets, AScanThatChangesNodesTwiceGetsAnError) {
+  AskWithNumbers({"SADD", "b"}, 2000);
+  const uint64_t cursor = std::stoull(Words(caller.Ask("SSCAN b 1500"))[0]);
+  const std::string of_another_node = caller.Ask(fmt::format("SSCAN b {}", cursor ^ 1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(of_another_node, StartsWith("*2")), "ERR invalid cursor");
 }
 
 }  // namespace

@@ -6,10 +6,10 @@ namespace harbor::resp {
 
 uint64_t Cursors::Save(Place place, uint64_t previous) {
   const std::lock_guard lock(mutex_);
-  // Random, so that another node's cursor means nothing here; 53 bits, for JavaScript's numbers.
+  // Random, so that another node's cursor means nothing here.
   uint64_t cursor = 0;
   while (cursor == 0 || by_cursor_.contains(cursor)) {
-    cursor = random_() >> 11;
+    cursor = kLeast + random_() % kLeast + (place.is_second_try ? kSecondTry : 0);
   }
   oldest_first_.push_back({cursor, previous, std::move(place)});
   by_cursor_[cursor] = std::prev(oldest_first_.end());

@@ -18,6 +18,7 @@ class Cursors {
     Bytes subject;    // What is being scanned.
     size_t part = 0;  // For SCAN, which of the node's logs.
     Bytes from;
+    bool is_second_try = false;  // The scan has started again by itself.
   };
 
   explicit Cursors(uint64_t seed, size_t byte_limit = 16 * kMiB)
@@ -30,8 +31,14 @@ class Cursors {
   Place Load(uint64_t cursor);
   // The same, but an unknown cursor gives nothing.
   std::optional<Place> Find(uint64_t cursor);
+  // Any node can tell that from the cursor.
+  static bool IsOfSecondTry(uint64_t cursor) { return (cursor & kSecondTry) != 0; }
 
  private:
+  // Cursors stay below 14 digits, which Lua prints in full, and above the size of any set.
+  static constexpr uint64_t kLeast = 1ULL << 44;
+  static constexpr uint64_t kSecondTry = 1ULL << 45;
+
   struct Saved {
     uint64_t cursor;
     uint64_t previous;

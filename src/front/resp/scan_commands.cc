@@ -112,8 +112,10 @@ void ReplyMembers(const Call& call, MemberKind kind, const ScanOptions& options,
   const std::optional<Bytes> next = call.data.ScanMemberPage(call.args[1], kind, place.from, visit);
   // A script may be run again, so the cursor that it was given must outlive those that follow.
   const bool was_given = call.last_cursor != nullptr && *call.last_cursor != cursor;
-  const uint64_t following =
-      next ? call.cursors.Save({place.subject, 0, *next}, was_given ? 0 : cursor) : 0;
+  const uint64_t following = next
+                                 ? call.cursors.Save({place.subject, 0, *next, place.is_second_try},
+                                                     was_given ? 0 : cursor)
+                                 : 0;
   if (call.last_cursor != nullptr) *call.last_cursor = following;
   ReplyPage(call.reply, following, items);
 }
@@ -149,7 +151,8 @@ std::optional<std::vector<Bytes>> WholeSmallSet(Transaction& data, const MemberS
   return fits ? std::optional(std::move(items)) : std::nullopt;
 }
 
-// Its cursors never fail: one that this node does not know starts the scan again.
+// A cursor that this node does not know starts the scan again, but only once, or it might never
+// end.
 void SScan(const Call& call) {
   const uint64_t cursor = CursorArg(call.args[2]);
   const auto set = Open<MemberSet>(call);
@@ -157,8 +160,10 @@ void SScan(const Call& call) {
   const ScanOptions options = ParseOptions(call.args.subspan(3), Type::kSet);
   if (const auto whole = WholeSmallSet(call.data, set, options.pattern))
     return ReplyPage(call.reply, 0, *whole);
-  const Cursors::Place start = StartOf(Type::kSet, call.args[1]);
-  const std::optional<Cursors::Place> place = call.cursors.Find(cursor);
+  Cursors::Place start = StartOf(Type::kSet, call.args[1]);
+  start.is_second_try = cursor != 0;
+  const std::optional<Cursors::Place> place =
+      Cursors::IsOfSecondTry(cursor) ? call.cursors.Load(cursor) : call.cursors.Find(cursor);
   const bool goes_on = place && place->subject == start.subject;
   ReplyMembers(call, MemberKind::kSetMember, options, goes_on ? cursor : 0,
                goes_on ? *place : start);
