@@ -46,7 +46,13 @@ class FakeRows final : public Snapshot {
     }
   }
 
+  void Walk(BytesView from, BytesView to, const RowVisitor& visit,
+            const GapVisitor& gap) const override {
+    if (deleted_rows == 0 || gap(from, deleted_rows)) Scan(from, to, visit);
+  }
+
   bool unreadable = false;
+  size_t deleted_rows = 0;  // Each walk passes so many first.
 
  private:
   std::map<Bytes, Bytes, std::less<>> rows_;

@@ -274,12 +274,11 @@ TEST_F(CollectionsTest, ACostlyPatternCountsTowardsTheLimitOfATransaction) {
 }
 
 TEST_F(CollectionsTest, RemovedMembersCountTowardsTheLimitOfATransaction) {
-  AskWithNumbers({"SADD", "b"}, 11'000);
-  caller.Ask("MULTI");
-  AskWithNumbers({"SREM", "b"}, 10'000);
-  std::string commands;
+  AskWithNumbers({"SADD", "b"}, 1000);
+  router.store(0).rows->deleted_rows = 9000;
+  std::string commands = "MULTI;SET {b}x 1;";
   for (int i = 0; i < 300; ++i) {
-    commands += "SSCAN b 0 COUNT 2000 MATCH x;";
+    commands += "SSCAN b 0 COUNT 1;";
   }
   EXPECT_THAT(caller.Ask(commands + "EXEC"), HasSubstr("may pass over at most"));
 }
