@@ -172,11 +172,12 @@ std::optional<Bytes> PendingLog::Get(BytesView row_key) const {
   return value;
 }
 
-void PendingLog::Scan(BytesView from, BytesView to, const RowVisitor& visit) const {
+void PendingLog::Walk(BytesView from, BytesView to, const RowVisitor& visit,
+                      const GapVisitor& gap) const {
   if (base_.on_loop) throw NeedsThread();
   UpdateIndex();
   const std::shared_ptr<const RowLayer> view = index_.view;  // `visit` may drop the index.
-  view->ScanOver(base_, from, to, visit);
+  view->ScanOver(base_, from, to, visit, gap);
 }
 
 void PendingLog::WalkBack(BytesView from, BytesView to, const RowVisitor& visit,

@@ -49,7 +49,11 @@ class PendingLog final : public Snapshot {
   // The last entry ended.
   Applied applied() const override { return end_; }
   std::optional<Bytes> Get(BytesView row_key) const override;
-  void Scan(BytesView from, BytesView to, const RowVisitor& visit) const override;
+  void Scan(BytesView from, BytesView to, const RowVisitor& visit) const override {
+    Walk(from, to, visit, nullptr);
+  }
+  void Walk(BytesView from, BytesView to, const RowVisitor& visit,
+            const GapVisitor& gap) const override;
   void WalkBack(BytesView from, BytesView to, const RowVisitor& visit,
                 const GapVisitor& gap) const override;
 
