@@ -802,3 +802,59 @@ Every other known issue that went has a bug file with a fix and a test. One that
 ### Wording
 
 Four entries cited a document that is not in the repository, and four did not say that a review or a rewrite was a model's. They are mended.
+
+## A model's review from f63a5ae8 to ff1feba2
+
+A model that wrote none of the changes read every diff of an existing test, fixture, checker and Spin model, and of the manual. That includes later changes to tests that are new since f63a5ae8.
+It built and ran nothing, and changed no test. No person has reviewed this.
+
+### Weaker at ff1feba2
+
+Only the first two tests were in 0.4.0.
+
+| Change | Verdict | What would restore it |
+| --- | --- | --- |
+| `PruningBackups.NoFailedEmptyOrPartialListing...` hides all but the packs, where it hid only `manifests`. | The fault changed, and the old one is no longer tried. The new folder `index` is not among the listings that fail. | Both faults, and a failed listing of `index`. |
+| The stream `wide` in `test_rdb.py` has a count of 2,000, above what its group has read. | The old input cannot compare equal, since an export now lowers the group's count. But no real server loads such a group any more. A unit test only compares two dumps. | A case that loads one, and expects the lowered count. |
+| `test_evictions_from_before_the_import...` ends once the import follows again (8311dd08). | It no longer writes after the failover, or compares any data. | The write and the comparison. |
+| `test_a_stream_whose_last_nodes_are_large...` became `test_elements_that_grow_unforeseen...` (8cf7ac81). | Free memory went from 4 to 8 MiB, and large elements from 300 to 100 KB. It gained a list and a check of peak memory, but no longer looks at what Harbor holds. | The old test beside the new one. |
+| `DamagedBackups.AFollowerGetsPast...` loses the manifest at the next listing, and not at 35 s (cacbbdd7). | The assertions are the same, but the fault's timing changed and the commit gives no reason. | Both timings. |
+| `test_a_pause_that_fails_after_its_commit...` moved into the simulator (f7ab47ce). | Lost messages replace killed nodes. The exit code and the printed command to undo the pause are not checked. | The old test beside the new one. |
+| `AWaiterKeepsNothingOfTheRequestsBeforeIt` sends 200 KB for each waiter, where it sent 600 (f358ca0b). | The bound stayed at 600 KB, so it is looser. It still fails if all 20 waiters keep their requests. | The old size. |
+
+Rolling upgrades now go from level 1 to level 3, both as processes and in the simulator. They keep every assertion, but none starts at level 2, where users of 0.4.0 are. The data that 0.4.0 stored is opened by `test_upgrade.py`.
+
+### Changed with a reason
+
+| Change | Verdict |
+| --- | --- |
+| The test of a full branch must now pass, and skips writes to a branch that is gone. | Its pauses, sizes and limit of 500 ms are the same. Its author reports that the branch goes while it is filled, so the mirror is timed only after the drop. |
+| `AbsentHoldersOfAStream...` must now pass with seeds 1 to 20, where seed 2 was expected to fail. | Stricter. It looks for the nodes' names 10 s later, but forbids any report of a loss in those 10 s. |
+| Three tests in `reign_news_test.cc` expect a refusal and then force the promotion. | That is the new rule for a removed or relayed site. Each refusal must now give its own reason, so a dead primary still cannot pass for a healthy one. |
+| The peer in `PendingWaitsLeaveRoomForOtherClients` keeps confirming. | A wait now needs a receipt from after its call, which another test checks. The load and the bounds are the same. |
+| `LongStringsAndFieldsCount...` reads 9,000 times, where it read 600 (d1936f1b). | It is looser because the limit is: a string now counts once for each 8 KiB, and not for each 512 bytes. |
+| The test of etcd's watch writes each value conditionally. | The set-up was wrong, since a retry could write twice. The assertions are the same. |
+| The test that a command leaves an earlier release's cluster alone skips the archive of 0.4.0. | That release serves beside this one. The three earlier archives still run. |
+
+### As strict, or stricter
+
+- The test of a `3x` standby's last node must now pass, at the same rhythms. The random test of `replay` allows no line to be left out, and has a third form.
+- Two tests of damaged backups pick their objects in another way, to pass over `index`. The backups' fixture forks its ledger when the point is chosen, before it is reached.
+- The import's helpers and its tests of succession moved, and lost no assertion. The test of a restored etcd accepts only a definite yes or no.
+- The four Spin models that changed gained properties, steps or weakenings, and lost none.
+
+### Promises that are weaker
+
+| Promise | What is weaker |
+| --- | --- |
+| A cursor of `SSCAN` works on any node and never expires. | It is withdrawn. A scan starts again once, and can then get an error. In return it misses no member. |
+| Harbor never drops a branch. | It drops one, with its writes, when the mirror needs the room. |
+| Of two primaries in touch, the earlier is deposed. | A promoted peer that only receives deposes nobody, so both take writes. The guarantees list that as a promise of its own, and not as an exception. |
+| A wait confirms nothing once its era has ended. | The page on waiting now excepts a wait that names a peer. The guarantees do not. It is [an open bug](bugs/replaced-primary-confirms-through-another-peer.md), like the replies on other keys after a filtered peer's promotion. |
+| A confirming user's reply survives a promotion. | The exceptions now name removed sites and those fed only by a standby. Promoting one needs `--force`, if the news has reached it or a site in its reach. |
+| `HARBOR.WAIT` answers 1 once a peer has the write. | It needs a round trip after the call. With an era and no name, it needs every awaited peer. The answer is stricter, but less available. |
+| A filtered peer delays only its own keys. | Until the upgrade is finalized, one that is down delays all keys of a log that moves. |
+| The default restore has all that logs had if they stopped within a minute. | That is 2 s if agents divide the logs. The promise also excepts writes that a promotion gave up, but covers every successful run and not only the last. |
+| A write may pass over 1,048,576 elements. | Strings, removed members and patterns now count, so some transactions that ran are refused. A large blocked command can also be refused. |
+| An export carries a stream's groups. | It lowers a group's `entries-read` to the stream's count. The manual does not say so. |
+| `replay` leaves out only the lines that it cannot apply. | In a trimmed log, one such line leaves out its whole slot. In return no transaction is torn. |
