@@ -10,10 +10,10 @@
 
 A whole copy may lead by default. Adding it is how a standby is named, and an old primary must yield to its standby.
 
-**Wrong guesses** A model testing the fix found three gaps, which are closed:
+**Wrong guesses** A model testing the fix found three gaps. The second is open.
 
 - `rejoin`, and `peer add` without `--prefix`, connected a filtered copy with the right to lead. Both now judge by the copy's own filter.
-- A promoted receiver could not rejoin, since its reign was the later one. `rejoin` now has the primary hand over to itself, in one step, to a still later reign.
+- A promoted receiver could not rejoin, since its reign was the later one. We had the primary hand over to itself, to a still later reign. Another model showed that this lets a replaced primary depose the real one, and loses confirmed writes, so it was undone. The receiver should forget its own reign instead. `test_a_promoted_filtered_peer_can_rejoin` is an expected failure.
 - `promote` did not ask a receiver, even if that had become the primary by way of another cluster.
 
 **Rejected** A list of sources in the settings would rest on names, which a caller only states, and a rebuilt cluster would have none. Signed promotions would not stop a relay that may lead, since that can promote itself.

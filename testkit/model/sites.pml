@@ -107,9 +107,6 @@ end:
   :: Serve(1, 2, 0)
   :: Serve(2, 0, 1)
   :: Ships(0, 2) = true
-#ifdef RECEIVER
-  :: atomic { role[0] == Primary && followed[2] > followed[0] -> followed[0] = NextReign(followed[2], 0) } /* For its `rejoin`. */
-#endif
   :: atomic { !switching -> Ships(0, 1) = false }
   :: atomic { role[0] = Dead; had_cause = true }
   od

@@ -132,8 +132,7 @@ Crowd::Verb Crowd::Switchover(Site& from, Site& to) {
 Crowd::Verb Crowd::Rejoin(Site& site, Site& primary, bool reseed) {
   return [=, this, &site, &primary](Command& command) {
     spdlog::info("COMMAND rejoin {} from {}, reseed {}", site.name(), primary.name(), reseed);
-    return Discard(harbor::Rejoin(command.Open(site), command.Open(primary), NewExport(), reseed,
-                                  primary.admin().network().IsReceiver(site.name())));
+    return Discard(harbor::Rejoin(command.Open(site), command.Open(primary), NewExport(), reseed));
   };
 }
 

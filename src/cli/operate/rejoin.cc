@@ -33,7 +33,7 @@ void CheckPair(const Site& site, const Site& primary) {
 
 // Yields the reign to follow.
 Reign CheckMayYield(const Site& site, const std::vector<LogDescription>& ours, const Site& primary,
-                    const std::vector<LogDescription>& theirs, bool reseed, bool only_receives) {
+                    const std::vector<LogDescription>& theirs, bool reseed) {
   if (!std::ranges::all_of(ours, HoldsNothing) && !Related(ours, theirs)) {
     // An old primary that was rebuilt on empty disks has begun a history of its own. While its logs
     // are whole, the export holds all that it has.
@@ -47,7 +47,7 @@ Reign CheckMayYield(const Site& site, const std::vector<LogDescription>& ours, c
   }
   CheckHasEveryKey(primary, theirs, site, ours);
   const Reign reign = LatestReign(theirs);
-  if (!only_receives && LatestReign(ours).Supersedes(reign)) {
+  if (LatestReign(ours).Supersedes(reign)) {
     Fail(Fault::kRefused, "{} has seen a later promotion than {}; rejoin the other way round",
          site.name(), primary.name());
   }
@@ -91,23 +91,12 @@ void CheckCanGoBack(const ForkedLog& forked) {
   CheckKeepsEntriesAfter(theirs, id, fork);
 }
 
-// The primary hands over to itself, in one step, so it keeps every entry and goes on taking writes.
-Task<Settings> Outrank(Site& primary, Settings checked, Reign rival, Reign next) {
-  RoleChange change(primary);
-  RequireSameStanding(checked, change.settings());
-  co_await change.Commit(role_events::Pause{checked.name, rival}, [next](Settings& settings) {
-    settings = Transition(settings, role_events::Crown{next});
-  });
-  co_await primary.DescribeLogs();
-  co_return change.settings();
-}
-
 // Checks all that can be known beforehand, and then stops the cluster's writes and batches.
-Task<> Yield(RoleChange& change, Site& primary, Settings& leader, bool reseed, bool only_receives) {
+Task<> Yield(RoleChange& change, Site& primary, const Settings& leader, bool reseed) {
   Site& site = change.site();
   const std::vector<LogDescription> ours = co_await site.DescribeLogs();
   const std::vector<LogDescription> theirs = co_await primary.DescribeLogs();
-  Reign reign = CheckMayYield(site, ours, primary, theirs, reseed, only_receives);
+  const Reign reign = CheckMayYield(site, ours, primary, theirs, reseed);
   Peer peer = PeerFor(site);
   peer.filter = FilterOfCopy(ours, theirs);
   if (leader.FindPeer(peer.name) == nullptr && std::ranges::all_of(ours, HoldsNothing)) {
@@ -120,11 +109,6 @@ Task<> Yield(RoleChange& change, Site& primary, Settings& leader, bool reseed, b
     CheckCanGoBack(FindFork(log, ours[log], theirs[log]));
   }
 
-  if (LatestReign(ours).Supersedes(reign)) {
-    co_await change.Check();
-    leader = co_await Outrank(primary, leader, LatestReign(ours), NextReign(theirs));
-    reign = leader.followed;
-  }
   change.Expect(reign);
   co_await change.Check();
   // If this is refused, the primary must not have been changed.
@@ -162,13 +146,13 @@ Task<> CheckStillLeads(Site& primary, const Settings& leader,
 
 }  // namespace
 
-Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed, bool only_receives) {
+Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed) {
   co_await site.RefreshToChange();
   co_await primary.RefreshToChange();
   RoleChange change(site);
-  Settings leader = primary.settings();
+  const Settings leader = primary.settings();
   CheckPair(site, primary);
-  co_await Yield(change, primary, leader, reseed, only_receives);
+  co_await Yield(change, primary, leader, reseed);
 
   // Ours first: they have stopped, so all that they got from the primary is in its answer.
   const std::vector<LogDescription> ours = co_await site.DescribeLogs();

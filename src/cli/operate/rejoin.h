@@ -19,8 +19,6 @@ struct Rejoined {
 // Makes `site` a standby of `primary`: exports the writes that `primary` lacks, and goes back to
 // the fork. With `reseed` it empties the logs instead, to be copied anew. Safe to run again after a
 // crash at any step, and beside any other command. Only a reseed needs the link between the two.
-// A primary ignores the promotion of a site that `only_receives`, so it first begins a later reign.
-Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed,
-                      bool only_receives = false);
+Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed);
 
 }  // namespace harbor

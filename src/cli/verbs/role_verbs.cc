@@ -272,13 +272,11 @@ class RejoinVerb : public Verb {
     const auto from = from_.Open(admin.config());
     if (reseed_) TellOfHistory(admin);
     ExportFile out(export_path_);
-    const std::optional<PeerRight> right = RightOf(from->config(), admin.config().name());
     Rejoined rejoined;
     {
       Progress progress("rejoin");
       progress.Show("exporting, and going back to the fork");
-      rejoined = admin.Run(
-          Rejoin(admin.site(), from->site(), out, reseed_, right && OnlyReceives(*right)));
+      rejoined = admin.Run(Rejoin(admin.site(), from->site(), out, reseed_));
     }
     json_ ? PrintJson(rejoined, out) : PrintExported(out);
     std::ignore = std::fflush(stdout);

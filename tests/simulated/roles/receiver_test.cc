@@ -8,7 +8,7 @@
 namespace harbor::simulate {
 namespace {
 
-TEST(Receiver, ThatIsPromotedChangesNoOtherClusterAndCanRejoin) {
+TEST(Receiver, ThatIsPromotedChangesNoOtherCluster) {
   for (const Topology topology : {Topology::kFanOut, Topology::kChain}) {
     Scenario scenario(MakePlan(topology, {1, 2}));
     scenario.world().fabric().receivers = {{"primary", "far"}, {"dr", "far"}};
@@ -20,11 +20,6 @@ TEST(Receiver, ThatIsPromotedChangesNoOtherClusterAndCanRejoin) {
     EXPECT_EQ(scenario.dr().view().settings.followed, followed);
     EXPECT_EQ(scenario.Status(scenario.dr()).source, "primary");
     scenario.AwaitWatermark(scenario.Status(scenario.primary()).last + 1);
-
-    const bool reseed = topology == Topology::kChain;
-    ASSERT_TRUE(crowd.Run(crowd.Rejoin(scenario.site("far"), scenario.primary(), reseed)).ok());
-    scenario.AwaitWatermark(scenario.Status(scenario.primary()).last + 1);
-    crowd.Finish();
   }
 }
 
