@@ -22,6 +22,7 @@ constexpr Duration kAskAgainInterval = 1s;
 constexpr Duration kFreeingTime = 5s;
 // One refused write makes a disk seem full for a second. And in this time trims may free enough.
 constexpr Duration kFullForSure = 3s;
+constexpr Duration kLongestRestart = 10min;
 constexpr size_t kLogsAtOnce = 128;
 // Branches are small if they hold less than this part of the disks' reserves.
 constexpr uint64_t kSmallDivisor = 8;
@@ -45,6 +46,16 @@ std::optional<Branch> NextToGo(const View& view, const RoomFacts& facts) {
   const auto first = std::ranges::min_element(all, {}, StepThatTakes);
   if (first == all.end() || StepThatTakes(*first) > WhatGivesWay(facts)) return std::nullopt;
   return *first;
+}
+
+// A drop cannot be undone, so it counts the room of nodes that may only be restarting.
+RoomFacts LastingRoomOf(View view) {
+  for (auto& [id, member] : view.members) {
+    if (!member.up && WallNow() - member.since_ms >= kLongestRestart / 1ms) continue;
+    member.up = true;
+    member.stopping = false;
+  }
+  return RoomOf(view);
 }
 
 // As far as the view can tell.
@@ -129,16 +140,17 @@ class Shedder final : public BranchDropper {
 
   // Asks the logs only if the view does not settle it.
   Task<RoomFacts> LearnFacts() {
-    if (NextToGo(cluster_.view(), RoomOf(cluster_.view()))) co_return RoomOf(cluster_.view());
+    if (NextToGo(cluster_.view(), LastingRoomOf(cluster_.view())))
+      co_return LastingRoomOf(cluster_.view());
     const bool is_spent = co_await IsAllHistorySpent();
     const bool are_small = is_spent && co_await AreBranchesSmall();
-    RoomFacts facts = RoomOf(cluster_.view());
+    RoomFacts facts = LastingRoomOf(cluster_.view());
     facts.history_is_spent = is_spent;
     facts.branches_are_small = are_small;
     co_return facts;
   }
 
-  // A parent's past has the tables that only its pins keep.
+  // A parent's past has the tables that only its pins keep. With a floor, it has history too.
   Task<bool> AreBranchesSmall() {
     std::vector<LogId> logs = settings().branches.Logs(settings().logs);
     for (uint32_t parent = 0; parent < settings().logs; ++parent) {
@@ -147,7 +159,11 @@ class Shedder final : public BranchDropper {
     const std::map<LogId, LogStatus> found = co_await StatusOf(logs);
     uint64_t bytes = 0;
     for (const auto& [id, log] : found) {
-      bytes += IsBranchLog(id) ? log.health.data_bytes : log.past.bytes;
+      if (IsBranchLog(id)) {
+        bytes += log.health.data_bytes;
+      } else if (settings().KeptHistory().floor_ms == 0) {
+        bytes += log.past.bytes;
+      }
     }
     const Code code = settings().code;
     const uint64_t on_each_disk = bytes * code.width() / code.k / cluster_.view().members.size();

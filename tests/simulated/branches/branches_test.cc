@@ -503,6 +503,21 @@ TEST(Branches, StayWhileTooFewNodesAreUpForTheirRoomToHelp) {
   drill.End();
 }
 
+TEST(Branches, OutlastARestartOfOneNodeWhileAnotherIsFull) {
+  Plan plan = WithNoSpareNode();
+  ++plan.sites[1].nodes;
+  Drill drill(plan);
+  drill.Create();
+  Nodes others = AllOf(drill.dr());
+  std::erase(others, &drill.Owner(drill.dr()));
+  const auto free_it = FillDisk(drill, *others.front());
+  others.back()->machine.LosePower();
+  drill.Await("a site that seems full", [&] { return !HasRoom(drill.dr().view()); });
+  drill.RunFor(20s);
+  free_it();
+  EXPECT_NE(FindOpen(drill.dr().view()), nullptr);
+}
+
 TEST(Branches, LostDataOfOneStopsNeitherTheMirrorNorTheDrop) {
   Drill drill;
   const LogId log = drill.Create();
