@@ -62,7 +62,7 @@ def test_the_example_runs_unchanged_through_a_disaster(init_site, tmp_path):
         wait_until(lambda: read(east, "receipt:stranded"), "the payment that DR will lack")
         for name in list(east.running):
             east.kill(name)
-        dr.run("promote", "--yes")
+        dr.run("promote", "--yes", "--force")  # It was paused.
 
         # The payment is made again at DR, but nothing is confirmed while it is the only site.
         wait_until(lambda: read(dr, "receipt:stranded"), "the payment to be made again")

@@ -76,7 +76,7 @@ def test_clients_follow_a_switchover_a_disaster_and_the_old_primarys_return(
         dr.run("peer", "pause", "east")
         for name in list(dr.running):
             dr.kill(name)
-        east.run("promote", "--yes")
+        east.run("promote", "--yes", "--force")  # It was paused.
         dr.start_all().run("rejoin", "--from", "east", "--export", tmp_path / "lost.jsonl")
         await_progress(tellers)
         sites.await_roles(east, dr)

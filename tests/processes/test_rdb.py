@@ -66,6 +66,16 @@ def test_a_newer_server_reads_a_dump_of_a_size_on_which_servers_disagree(filled,
     call(servers.start("valkey", "--sanitize-dump-payload", "yes"), "RESTORE", "odd", 0, dump)
 
 
+def test_a_group_that_has_read_more_than_was_added_is_loaded_with_that_count(filled, servers):
+    dump = filled.client("primary").pipeline(
+        [("XADD", "over", 1, "f", "v"), ("XGROUP", "CREATE", "over", "g", 0, "ENTRIESREAD", 1000),
+         ("DUMP", "over"), ("DEL", "over")], key="over")[2]
+    server = servers.start("redis")
+    call(server, "RESTORE", "over", 0, dump)
+    [group] = call(server, "XINFO", "GROUPS", "over")
+    assert group[group.index(b"entries-read") + 1] == 1
+
+
 def test_an_export_of_the_past_has_that_moment(filled, servers, tmp_path):
     client = filled.client("primary")
     client.pipeline([("SET", f"past:{i}", "then") for i in range(20)])

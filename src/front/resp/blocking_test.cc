@@ -128,7 +128,7 @@ TEST_F(BlockingOnASmallNodeTest, AWaiterKeepsNothingOfTheRequestsBeforeIt) {
     ASSERT_EQ(waiter.Replies(), "+OK");
   }
   EXPECT_EQ(node().counters.blocked, 20);
-  EXPECT_LT(node().jobs->used_bytes(), large.size());
+  EXPECT_LT(node().jobs->used_bytes(), 200'000);
   ExpectALargeValueToBeServed();
 }
 
