@@ -227,6 +227,8 @@ TEST(PruningBackups, NoFailedEmptyOrPartialListingCostsTheLatestTime) {
   TakeTwoBases(run);
   const Objects all = run.store.objects;
   const WallMs latest_ms = run.Contents().Restorable().back().through_ms;
+  run.store.hides = [](const std::string& name) { return name.starts_with(kManifestFolder); };
+  EXPECT_FALSE(run.Attempt(run.Prune(0s)).ok());
   run.store.hides = [](const std::string& name) { return !name.starts_with(kPackFolder); };
   EXPECT_TRUE(run.Attempt(run.Prune(0s)).Is(Fault::kNotFound));
   run.store.hides = nullptr;
