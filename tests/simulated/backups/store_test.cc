@@ -228,7 +228,11 @@ TEST(PruningBackups, NoFailedEmptyOrPartialListingCostsTheLatestTime) {
   const Objects all = run.store.objects;
   const WallMs latest_ms = run.Contents().Restorable().back().through_ms;
   run.store.hides = [](const std::string& name) { return name.starts_with(kManifestFolder); };
-  EXPECT_FALSE(run.Attempt(run.Prune(0s)).ok());
+  run.Must(run.Prune(0s));  // The index still names them.
+  run.store.hides = nullptr;
+  run.Must(run.Verify());
+  EXPECT_EQ(run.Contents().Restorable().back().through_ms, latest_ms);
+  run.store.objects = all;
   run.store.hides = [](const std::string& name) { return !name.starts_with(kPackFolder); };
   EXPECT_TRUE(run.Attempt(run.Prune(0s)).Is(Fault::kNotFound));
   run.store.hides = nullptr;
