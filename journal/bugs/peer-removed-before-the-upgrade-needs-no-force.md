@@ -8,4 +8,4 @@
 
 **Tried** Nothing yet.
 
-**Test** The project has none yet.
+**Test** `OpenBug.APeerThatWasRemovedBeforeTheUpgradeNeedsNoForce` is an expected failure.

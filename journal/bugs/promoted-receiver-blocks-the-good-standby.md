@@ -8,4 +8,4 @@
 
 **Tried** Nothing yet.
 
-**Test** The project has none yet.
+**Test** `test_a_promoted_receiver_does_not_discredit_the_awaited_standby` is an expected failure.

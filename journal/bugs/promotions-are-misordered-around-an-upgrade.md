@@ -8,4 +8,4 @@
 
 **Tried** Nothing yet. That fix stays for now, because without it any standby's fast clocks do the same at any time.
 
-**Test** The project has none yet.
+**Test** `OpenBug.ASiteThatIsNotFinalizedOutranksALaterPromotion` is an expected failure. The second case has none.

@@ -1,7 +1,9 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cli/operate/promote.h"
 #include "testkit/simulator/clocks_fixture.h"
+#include "testkit/simulator/upgrades.h"
 
 namespace harbor::simulate {
 namespace {
@@ -85,6 +87,27 @@ bool OutranksABootedSite(Duration primarys_skew, Duration skew_after_boot) {
 
 TEST(Promote, IsOrderedAfterABootWhateverThePrimarysClocksSaid) {
   EXPECT_TRUE(OutranksABootedSite(-10min, 0s));
+}
+
+TEST(OpenBug, ASiteThatIsNotFinalizedOutranksALaterPromotion) {
+  Plan plan = MakePlan(Topology::kFanOut);
+  plan.ceiling = FormatLevel::kCollections;
+  Scenario scenario(plan);
+  Clocks::Skew(scenario.primary(), -10min);
+  AwaitMirrored(scenario, scenario.primary());
+  Site& far = scenario.site("far");
+  Install(far, FormatLevel::kNewest);
+  for (Node& node : far.nodes()) {
+    far.Boot(node);
+    scenario.RunFor(1s);
+  }
+  *scenario.Attempt(Finalize(far, /*force=*/true));
+  scenario.RunFor(5s);
+  const Reign earlier =
+      scenario.Attempt(PlanPromotion(scenario.dr(), scenario.dr().admin()))->reign;
+  scenario.RunFor(5s);
+  const Reign later = scenario.Attempt(PlanPromotion(far, far.admin()))->reign;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(later.Supersedes(earlier)), "Supersedes");
 }
 
 TEST(OpenBug, ASiteThatBootsWithFastClocksOutranksALaterPromotion) {

@@ -1,10 +1,13 @@
 // Sites that began with the level below, and whose nodes get a release with a higher ceiling.
 
+#include <gtest/gtest-spi.h>
+
 #include "cli/operate/recover.h"
 #include "cli/operate/upgrade.h"
 #include "testkit/fakes/test_errors.h"
 #include "testkit/simulator/command.h"
 #include "testkit/simulator/console.h"
+#include "testkit/simulator/crowd.h"
 #include "testkit/simulator/operator.h"
 #include "testkit/simulator/scenario.h"
 #include "testkit/simulator/upgrades.h"
@@ -98,6 +101,23 @@ TEST(Levels, AStandbyAsksASourceThatIsNotItsPeer) {
   pair.Roll(pair.primary());
   *pair.TryToFinalize(pair.dr());
   EXPECT_EQ(LevelOf(pair.dr()), kNew);
+}
+
+TEST(OpenBug, APeerThatWasRemovedBeforeTheUpgradeNeedsNoForce) {
+  Upgrading sites(MakePlan(Topology::kFanOut));
+  sites.AwaitWatermark(sites.Write(), "far");
+  *sites.Attempt(sites.user.RemovePeer(sites.primary(), "far"));
+  sites.RollAll();
+  for (const char* name : {"far", "dr", "primary"}) {
+    *sites.TryToFinalize(sites.site(name), /*force=*/true);
+  }
+  sites.RunFor(10s);
+  for (Node& node : sites.primary().nodes()) {
+    node.machine.LosePower();
+  }
+  Crowd crowd(sites);
+  const Result<> promoted = crowd.Run(crowd.Promote(sites.site("far"), /*force=*/false));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(promoted.ok()), "promoted");
 }
 
 TEST(Levels, ANewClusterStartsAtItsCeiling) {
