@@ -105,6 +105,7 @@ TEST(Levels, AStandbyAsksASourceThatIsNotItsPeer) {
 
 TEST(OpenBug, APeerThatWasRemovedBeforeTheUpgradeNeedsNoForce) {
   Upgrading sites(MakePlan(Topology::kFanOut));
+  Crowd crowd(sites);
   sites.AwaitWatermark(sites.Write(), "far");
   *sites.Attempt(sites.user.RemovePeer(sites.primary(), "far"));
   sites.RollAll();
@@ -115,7 +116,6 @@ TEST(OpenBug, APeerThatWasRemovedBeforeTheUpgradeNeedsNoForce) {
   for (Node& node : sites.primary().nodes()) {
     node.machine.LosePower();
   }
-  Crowd crowd(sites);
   const Result<> promoted = crowd.Run(crowd.Promote(sites.site("far"), /*force=*/false));
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(promoted.ok()), "promoted");
 }
