@@ -1,26 +1,36 @@
 # Bugs
 
-One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models found them all. [What the fixes cost](../results-0.3.0.md) is measured together.
+One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cause. Models found them all. [What the fixes cost](../results-0.3.0.md) is measured together.
 
 ## Open
 
+[What is open in 0.4.1](../open-in-0.4.1.md) also has the parts that fixes left.
+
+- [A trusted peer can answer for another](a-peer-can-answer-for-another.md)
+- [A dated deadline misses the site's date by up to 100 ms (open)](dated-deadline-misses-the-sites-date.md)
+- [The SHA-256 sum of a long password logs in (open)](digest-of-a-long-password-logs-in.md)
+- [A stream's `DUMP` can crash a newer Redis or Valkey (open)](dump-of-a-stream-harms-newer-servers.md)
+- [A stream's idle times leave out outages (open)](idle-times-leave-out-outages.md)
+- [Seven overlapping `recover` commands leave the site down (open)](many-recovers-stop-the-site.md)
+- [After many changes of role, a switchover invents an outage (open)](many-role-changes-invent-an-outage.md)
+- [A peer that was removed on 0.4.0 is promoted without `--force` (open)](peer-removed-before-the-upgrade-needs-no-force.md)
+- [A promoted receiver makes the good standby need `--force` (open)](promoted-receiver-blocks-the-good-standby.md)
+- [Around an upgrade, an earlier promotion can depose a later one (open)](promotions-are-misordered-around-an-upgrade.md)
+- [A replaced primary still confirms in two ways through another peer (open)](replaced-primary-confirms-through-another-peer.md)
 - [After a power cut, a 3x log waited for holders that stayed off (open below six nodes)](3x-log-waits-after-a-power-cut.md)
 - [A 3x log waits after a power cut that takes its nodes one by one (open below ten nodes)](3x-log-waits-after-an-uneven-power-cut.md)
 - [A 3x log waits after a power cut of six nodes in uneven domains (open)](3x-log-waits-in-uneven-domains.md)
 - [A past that nothing running can tell from the present is served (no fix exists)](a-past-with-no-trace-in-reach-is-served.md)
-- [A branch that is written until OOM can stall the mirror on tiny disks (open)](full-branch-stalls-the-mirror.md)
 - [Commits through streams add two waits (partly open)](streams-add-two-waits.md)
 - [Disks with no room for the smallest merge stayed full (partly open)](disks-too-full-for-any-merge.md)
 - [A full standby took no deletes, and trims what a consistent promotion needs (partly open)](full-standby-cannot-free-itself.md)
 - [Large values take a node past a small `storage.memory` (open)](large-values-pass-a-small-memory.md)
 - [On one saturated disk, overload lags by seconds and can shun nodes (open)](overload-on-one-saturated-disk.md)
-- [A 3x standby's last node withholds the last confirmed key (open)](last-confirmed-key-is-withheld.md)
 - [A library can send a watched transaction where nothing is watched (no fix exists)](library-sends-a-watched-transaction-elsewhere.md)
 - [A peer that stayed up can leave an outage unmeasured (open)](peer-that-stayed-up-measures-nothing.md)
 - [On `3x`, `recover` waited with one node emptied and one dead (partly open)](recover-waits-with-one-node-emptied-and-one-dead.md)
 - [A doubt of `recover` outlasts the return of the true disks (open)](recovers-doubt-outlasts-the-true-disks.md)
 - [Only one of two scans on a connection hears of a move (no fix exists)](second-scan-on-a-connection-misses-a-move.md)
-- [After etcd is put back, a stream can report a loss instead of naming the nodes that are off (open)](stream-reports-a-loss-under-an-old-etcd.md)
 - [A log can move twice when nodes die together (open)](log-moves-twice-when-nodes-die-together.md)
 - [`harbor up` with 600 or 1,000 nodes does not come up on 32 cores (partly open)](up-with-a-thousand-nodes.md)
 - [A wait in a later packet can confirm before its unawaited write (no fix exists)](wait-in-a-later-packet-misses-its-write.md)
@@ -530,3 +540,95 @@ One file for each bug of 0.2.0, and for each that a fix caused, by cause. Models
 - [A pause inside a comparison of clocks expired keys early](pause-inside-a-clock-comparison.md)
 - [settle-outage overlooked a log whose node lacked the time](settle-overlooks-a-log-without-the-time.md)
 - [A replay trusted the old primary's date across an outage](replay-trusts-the-date-across-an-outage.md)
+
+## Fixed since 0.4.0
+
+- [A briefly promoted filtered copy passes for a whole one](a-briefly-promoted-filtered-copy-passes-for-whole.md)
+- [A killed switchover leaves the writes paused](a-killed-switchover-leaves-writes-paused.md)
+- [A cluster that only receives can depose or fill its source](a-receiver-deposes-its-source.md)
+- [A relay ships a dropped fork again](a-relay-ships-a-dropped-fork-again.md)
+- [A site's fast clocks make an earlier promotion depose a later one](a-sites-clocks-order-promotions.md)
+- [A stale standby fills a reseed](a-stale-standby-fills-a-reseed.md)
+- [`accept-loss` gave an all-clear for logs that it could not ask](accept-loss-gives-a-false-all-clear.md)
+- [An added node took a branch's port, and a drill wrote to the real data](added-node-takes-a-branchs-port.md)
+- [An added node took a removed node's name, and could not join](added-node-takes-a-removed-name.md)
+- [`harbor audit` printed invalid UTF-8](audit-table-is-not-utf8.md)
+- [A rebuilt etcd lacked the audit trail's last second](audit-trail-loses-its-last-second.md)
+- [Four losses in a backup's store were still mishandled](backup-agents-overlook-more-losses.md)
+- [Assertions judged a node's reply and a backup's contents](backup-asserts-on-outside-data.md)
+- [A backup that was copied by a Mac was called damaged](backup-copied-by-a-mac-is-called-damaged.md)
+- [A cluster restored from a backup served a key that had expired at the chosen time](backup-restore-revives-an-expired-key.md)
+- [Runs went on adding to a chain of which the store had lost a pack](backup-run-succeeds-on-a-broken-chain.md)
+- [A run succeeded before its new chains had a moment in common](backup-settles-on-another-chain.md)
+- [One cut pack, and one lost list of horizons, passed `backup verify`](backup-verify-passes-unused-damage.md)
+- [A backup that had lost its newest manifest and seal passed for an older one](backup-without-its-newest-manifest.md)
+- [Blocked clients kept the node's buffer](blocked-clients-keep-the-buffer.md)
+- [Blocked readers of a group held up other clients' writes](blocked-group-readers-hold-up-writes.md)
+- [A branch was dropped though that gained nothing](branch-is-dropped-for-no-gain.md)
+- [`cjson.decode` refused 1.5 MB of JSON for want of memory](cjson-refuses-small-documents.md)
+- [After clocks were behind for a moment, `prune` deleted times that it had to keep](clock-behind-prunes-recent-times.md)
+- [A cutover's source took writes again after a restart or a failover](closed-source-reopens-after-a-restart.md)
+- [A cluster's file that was cut short turned confirming off](cut-file-drops-confirm.md)
+- [A cutover closed a primary that had been replaced](cutover-closes-a-replaced-primary.md)
+- [A cutover succeeded into a former primary, and into an emptied cluster](cutover-into-a-changed-harbor.md)
+- [A cutover that met a stalled Harbor refused the source's writes for 35 s](cutover-outlasts-its-pause.md)
+- [A cutover missed changes that the source did not report](cutover-trusts-the-sources-reports.md)
+- [`DBSIZE` answered 0 during a switchover](dbsize-answers-zero-in-a-switchover.md)
+- [An agent at the deposed primary made the default restore give its fork](deposed-agent-wins-the-backup.md)
+- [`DUMP`s took a node far past its memory](dumps-pass-the-memory.md)
+- [One stream made Redis 8.10 and later refuse a whole export](export-is-refused-by-newer-redis.md)
+- [`export` replaced a file that appeared while it ran](export-replaces-a-file.md)
+- [A `peer pause` that failed still paused shipping](failed-peer-command-takes-effect.md)
+- [A backup that went on from a promoted filtered standby restored a state that never existed](filtered-promotion-corrupts-the-backup.md)
+- [`upgrade finalize` on a standby overlooked its source](finalize-overlooks-its-source.md)
+- [Flushes of another database kept an import from finishing](flush-of-another-database-restarts-an-import.md)
+- [A backup whose disk was full could not be pruned](full-backup-disk-cannot-be-pruned.md)
+- [A branch that was written until OOM, or kept long, stalled the mirror](full-branch-stalls-the-mirror.md)
+- [History answered for a time whose entries had been given up](history-reads-across-an-accepted-loss.md)
+- [An import dropped deadlines of members, and gave released messages an owner](import-drops-state-of-newer-servers.md)
+- [An import made its source evict keys, refuse writes or drop it](import-fills-its-sources-memory.md)
+- [After a failover of either side, an import left deleted keys behind](import-loses-its-notes-in-a-failover.md)
+- [`init` let every local user read the hashes of passwords](init-lets-everyone-read-password-hashes.md)
+- [An interrupted `restore --json` never printed its undo time](json-restore-loses-its-undo-time.md)
+- [A killed run took confirmed writes out of the default restore](killed-run-sets-the-backup-back.md)
+- [A 3x standby's last node withheld the last confirmed key](last-confirmed-key-is-withheld.md)
+- [An `LTRIM` that was within the limits was refused](ltrim-within-the-limits-is-refused.md)
+- [A log's old owner said that DR had everything](old-owner-says-that-dr-has-everything.md)
+- [One long command took a script past its time](one-command-escapes-the-script-timeout.md)
+- [One reply could fill an import's source](one-reply-can-fill-an-imports-source.md)
+- [Two overlapping `recover` commands left no log served](overlapping-recovers-stop-the-site.md)
+- [A password with zero bytes added logged in](padded-password-logs-in.md)
+- [A passing error of the source ended an import that followed it](passing-error-ends-an-import.md)
+- [A pause outlived the peer's rejoin and two changes of role](pause-outlives-its-reign.md)
+- [The example printed a receipt that one site held, with no warning](pay-once-prints-an-unconfirmed-receipt.md)
+- [`peer add` returned before the first copy was made](peer-add-returns-before-the-copy-is-made.md)
+- [A filter that was not yet in effect dropped a peer from confirming](pending-filter-drops-a-peer-from-confirming.md)
+- [`promote` keeps its log for the wrong cluster](promote-keeps-its-log-for-the-wrong-cluster.md)
+- [`promote` takes a primary's pause for its death](promote-takes-a-pause-for-death.md)
+- [`prune` overlooked a damaged chain, and deleted the last times that could be restored](prune-misses-a-damaged-chain.md)
+- [Peers went on admitting a replaced authority](replaced-authority-is-still-trusted.md)
+- [`replay` left out writes from before the old primary's power cut](replay-blocks-writes-from-before-a-power-cut.md)
+- [`replay` applied half of a lost transaction that the export had as rows](replay-of-rows-tears-a-transaction.md)
+- [`restore` wrote out a large collection whose deadline had passed](restore-serves-a-large-expired-key.md)
+- [Scripts of one commit got the same `TIME`](scripts-share-one-time.md)
+- [After a small seed, `math.random` began with its lowest value](seeded-random-starts-with-one.md)
+- [Silence is taken for "no"](silence-is-taken-for-no.md)
+- [A slow `peer add` wrote back a pause that had ended](slow-peer-add-undoes-a-resume.md)
+- [A source forgot its peer's watermark when its log moved](source-forgets-a-watermark-when-its-log-moves.md)
+- [An import from a split-off replica deleted another source's keys](split-replica-takes-anothers-notes.md)
+- [`SSCAN` missed members that were never removed](sscan-misses-members.md)
+- [A waiter that read no replies held up the next one's pop](stalled-waiter-holds-up-the-next.md)
+- [`status` called every stripe whole while a branch's were degraded](status-leaves-out-a-branchs-stripes.md)
+- [A stream's counts could pass the largest signed number](stream-counts-pass-their-largest-value.md)
+- [After etcd was put back, a stream reported a loss instead of naming the nodes that were off](stream-reports-a-loss-under-an-old-etcd.md)
+- [A stream whose last id had been lowered could not be imported or replayed](stream-with-a-lowered-last-id.md)
+- [Strings and hashes did not count towards the limit of a log's turn](strings-and-hashes-are-not-charged.md)
+- [A landing stream's trim wrote one record of any size](trim-writes-an-unbounded-record.md)
+- [The default restore joined two stops into a state that no site had](two-stops-restore-as-one.md)
+- [Two backups with one path in different stores shared a hold](two-stores-share-one-hold.md)
+- [A peer that replies did not wait for was promoted without a word](unawaited-peer-is-promoted-unasked.md)
+- [With two standbys, a wait confirmed writes of an era that had ended](wait-confirms-an-ended-era-through-a-third-site.md)
+- [A read after `WATCH` got `CLUSTERDOWN`, and redis-py overdrew an account](watched-read-gets-clusterdown.md)
+- [A watched transaction got `READONLY`, and Glide repeated it unguarded](watched-transaction-gets-readonly.md)
+- [A watermark outlived its peer's loss](watermark-outlives-its-peers-loss.md)
+- [One `XREAD` got two replies](xread-puts-a-connection-out-of-step.md)
