@@ -212,8 +212,12 @@ TEST_F(CollectionsTest, ALongWriteIsRefusedWholeButALongListCanBeTrimmed) {
 TEST_F(CollectionsTest, LongStringsAndFieldsCountTowardsTheLimitOfATransaction) {
   caller.SendBytes(Encode({"SET", "b", Bytes(kMiB, 'x')}) +
                    Encode({"HSET", "{b}h", "f", Bytes(kMiB, 'x')}));
-  for (const char* read : {"'STRLEN','b'", "'HSTRLEN','{b}h','f'"}) {
-    EXPECT_THAT(caller.Ask(fmt::format("EVAL \"for i=1,9000 do redis.call({}) end\" 1 b", read)),
+  for (const char* read : {"STRLEN b;", "HSTRLEN {b}h f;"}) {
+    std::string commands = "MULTI;SET {b}x 1;";
+    for (int i = 0; i < 9000; ++i) {
+      commands += read;
+    }
+    EXPECT_THAT(caller.Ask(commands + "EXEC"),
                 HasSubstr("-ERR a write, transaction or script may pass over at most"));
   }
 }
