@@ -6,11 +6,24 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include <fstream>
+
 #include "cluster/etcd/etcd_flags.h"
+#include "core/runtime/promise.h"
+#include "core/system/posix_disk.h"
 #include "core/system/tls_channel.h"
 #include "testkit/fakes/test_support.h"
 
 namespace harbor {
+
+// Runs what `start` yields again and again, until it succeeds or a minute has passed.
+template <class Start>
+auto InsistOn(AsioLoop& loop, Start start) -> decltype(loop.Run(start())) {
+  for (const Instant deadline = Now() + 60s;; loop.Run(Pause(20ms))) {
+    auto result = loop.Run(Try(start()));
+    if (result.ok() || Now() > deadline) return std::move(*result);
+  }
+}
 
 class TestEtcd {
  public:
@@ -74,6 +87,23 @@ class TestEtcd {
   void Resume(size_t index) { kill(members_[index].pid, SIGCONT); }
   std::filesystem::path FolderOf(size_t index) const { return folder_ / std::to_string(index); }
   void Wipe(size_t index) { std::filesystem::remove_all(FolderOf(index)); }
+
+  // For a stopped member, and revisions below 128. Its database has the key, and then the revisions
+  // of its creation and of its last change.
+  void FalsifyRevision(size_t index, const std::string& key, int64_t created, int64_t from,
+                       int64_t to) const {
+    const Bytes head = key + Bytes{'\x10', static_cast<char>(created), '\x18'};
+    const auto path = FolderOf(index) / "member/snap/db";
+    const Bytes stored = ReadWholeFile(path);
+    const Bytes sought = head + static_cast<char>(from);
+    size_t place = stored.find(sought);
+    HARBOR_CHECK(place != Bytes::npos);
+    for (; place != Bytes::npos; place = stored.find(sought, place + 1)) {
+      std::fstream(path)
+          .seekp(static_cast<int64_t>(place + head.size()))
+          .put(static_cast<char>(to));
+    }
+  }
 
  private:
   struct Member {

@@ -1,24 +1,14 @@
 """Members of etcd that are restarted while etcd is being founded."""
 
 import os
-import shutil
 
 import pytest
 
 from harness import HARBOR, wait_until
-from harness.etcd_member import Member, start_all
+from harness.etcd_member import Member, start_all, start_behind_gate
 
 FIRST_LOG = "member/wal/0000000000000000-0000000000000000.wal"
 ENTRY_FRAME = 2
-
-# Stands in for etcd, and holds its start back until told to go on.
-SLOW_ETCD = """#!/bin/sh
-case "$*" in *--data-dir*)
-    touch {folder}/reached
-    until [ -e {folder}/go ]; do sleep 0.1; done
-esac
-exec {etcd} "$@"
-"""
 
 
 @pytest.fixture
@@ -30,15 +20,6 @@ def site(init_site):
 @pytest.fixture
 def members(site):
     return [Member(site, process) for process in site.processes("etcd")]
-
-
-def start_behind_gate(member, gate):
-    gate.mkdir()
-    (gate / "etcd").write_text(SLOW_ETCD.format(folder=gate, etcd=shutil.which("etcd")))
-    (gate / "etcd").chmod(0o755)
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setenv("PATH", str(gate), prepend=os.pathsep)
-        member.start()
 
 
 @pytest.mark.parametrize("old_member_runs", [False, True])

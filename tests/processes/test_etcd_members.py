@@ -5,8 +5,8 @@ from urllib.error import HTTPError
 
 import pytest
 
-from harness import wait_until
-from harness.etcd_member import Member, start_all
+from harness import HARBOR, wait_until
+from harness.etcd_member import Member, start_all, start_behind_gate
 
 MIB = 2**20
 
@@ -29,13 +29,13 @@ def test_members_may_start_one_by_one(members):
     assert wait_until(third.get, "the third to join") == [b"before the third"]
 
 
-def check_that_emptying_undoes_no_commit(emptied, behind, current):
+def check_that_emptying_undoes_no_commit(emptied, behind, current, options=()):
     current.put(b"committed")
     emptied.kill()
     current.kill()
     emptied.wipe()
 
-    emptied.start()
+    emptied.start(*options)
     wait_until(lambda: emptied.has_data() or emptied.said("has no data"), "it to decide")
     behind.start()
     verdicts = ("has lost its data", "has no quorum")
@@ -47,35 +47,27 @@ def check_that_emptying_undoes_no_commit(emptied, behind, current):
     assert wait_until(emptied.revive_and_get, "the emptied member to rejoin") == [b"committed"]
 
 
-def test_an_emptied_member_that_starts_first_undoes_no_commit(members):
+@pytest.mark.parametrize("options", [[], ["--new"]], ids=["plain", "called-new"])
+def test_an_emptied_member_that_starts_first_undoes_no_commit(members, options):
     _, behind, current = members
     start_all(members)
     behind.kill()
     wait_until(current.get, "a leader")
-    check_that_emptying_undoes_no_commit(*members)
+    check_that_emptying_undoes_no_commit(*members, options)
 
 
-def test_a_member_that_missed_anothers_whole_life_is_no_witness(members):
+@pytest.mark.skipif((HARBOR.parent / "etcd").exists(), reason="a bundled etcd cannot be held back")
+@pytest.mark.parametrize("options", [[], ["--new"]], ids=["plain", "called-new"])
+def test_a_member_that_missed_anothers_whole_life_is_no_witness(members, tmp_path, options):
     emptied, behind, current = members
     start_all([behind, current])
+    start_behind_gate(emptied, tmp_path / "gate")
+    wait_until((tmp_path / "gate/reached").exists, "a quorum to admit it")
     behind.kill()
-    emptied.start("--new")  # True, though no quorum is there to say so.
+    (tmp_path / "gate/go").touch()
     wait_until(emptied.get, "a quorum")
     wait_until(current.get, "a leader")
-    check_that_emptying_undoes_no_commit(*members)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/no-fix-exists.md")
-def test_an_emptied_member_that_is_called_new_undoes_no_commit(members):
-    emptied, absent, current = members
-    start_all([emptied, current])
-    current.put(b"committed")
-    emptied.kill()
-    current.kill()
-    emptied.wipe()
-    emptied.start("--new")
-    absent.start("--new")
-    assert wait_until(absent.get, "a quorum") == [b"committed"]
+    check_that_emptying_undoes_no_commit(*members, options)
 
 
 def test_etcd_takes_no_request_that_it_cannot_read_back_at_start(members):

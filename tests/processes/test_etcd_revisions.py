@@ -33,7 +33,6 @@ def test_a_damaged_revision_on_one_member_undoes_no_eviction(init_site):
     assert {node()["duty"] for _ in range(30)} == {"evicted"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/no-fix-exists.md")
 def test_a_damaged_revision_on_a_lone_member_is_noticed(init_site):
     site = init_site("east", "--role", "primary", "--nodes", 3, "--logs", 1).start_all()
     site.wait_all_up()

@@ -12,7 +12,6 @@
 #include "core/system/posix_disk.h"
 #include "front/config/print.h"
 #include "front/config/tls_folder.h"
-#include "front/server/etcd_folder.h"
 #include "front/server/listeners.h"
 
 namespace harbor {
@@ -214,9 +213,6 @@ std::vector<std::string> LocalPair::Arguments(const Process& process) const {
   if (process.kind == Kind::kLink) return {"link", "--dir", folder_, "--serve"};
   std::vector<std::string> arguments = {kKindNames[Raw(process.kind)], "-c", process.cluster->path,
                                         process.name};
-  if (process.kind == Kind::kEtcd && std::ranges::none_of(process.cluster->etcd, HasEtcdData)) {
-    arguments.emplace_back("--new");
-  }
   if (process.kind == Kind::kNode) {
     arguments.insert(arguments.end(), {"--clock-skew-file", ClockSkewFile(folder_, process.name)});
   }

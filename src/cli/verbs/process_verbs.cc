@@ -48,15 +48,16 @@ class EtcdVerb : public Verb {
   void Declare(CLI::App& app) override {
     AddConfigOption(app, path_);
     app.add_option("name,--name", name_, "One of the file's [[etcd]] members")->required();
-    app.add_flag("--new", all_new_, "No member has any data, so do not wait for the others");
+    // Scripts may still pass it. To believe it of a member that has run would undo commits.
+    app.add_flag("--new")->description(
+        "Has no effect, since the members find out whether they are new");
   }
 
-  int Run() override { RunEtcdMember(MainLoop(), LoadConfig(path_), name_, all_new_); }
+  int Run() override { RunEtcdMember(MainLoop(), LoadConfig(path_), name_); }
 
  private:
   std::string path_;
   std::string name_;
-  bool all_new_ = false;
 };
 
 const RegisterVerb<NodeVerb> kNode(

@@ -1,15 +1,12 @@
 // One member of three has a flipped bit in the revision of the settings. Every claim expects that
 // revision, so this member decides claims otherwise than the rest.
 
-#include <fstream>
-
 #include "cluster/etcd/checked_feed.h"
 #include "cluster/etcd/etcd_gateway.h"
 #include "cluster/etcd/etcd_store.h"
 #include "cluster/members/view.h"
 #include "core/runtime/call_counts.h"
 #include "core/runtime/promise.h"
-#include "core/system/posix_disk.h"
 #include "testkit/fakes/test_etcd.h"
 
 namespace harbor {
@@ -30,34 +27,19 @@ class DamagedRevision : public testing::Test {
       return member.Post(EtcdGateway::Kind::kWrite, "/v3/maintenance/defragment", "{}");
     });
     etcd_.Kill(0);
-    FlipRevision(revision);
+    etcd_.FalsifyRevision(0, SettingsKey(), revision, revision, revision ^ 1);
     etcd_.Start(0);
     Insist([&] { return damaged_.Commit({}); });
   }
 
   template <class Start>
   auto Insist(Start start) -> decltype(std::declval<AsioLoop>().Run(start())) {
-    for (const Instant deadline = Now() + 60s;; loop_.Run(Pause(20ms))) {
-      auto result = loop_.Run(Try(start()));
-      if (result.ok() || Now() > deadline) return std::move(*result);
-    }
+    return InsistOn(loop_, start);
   }
 
   MetaStore::Revision Create(const std::string& key, const Bytes& value) {
     const MetaStore::Transaction create{{{key, 0}}, {{key, value}}, {key}};
     return Insist([&] { return sound_.Commit(create); }).got.at(0).revision;
-  }
-
-  // The database has the key, and then the revisions of its creation and of its last change.
-  void FlipRevision(MetaStore::Revision revision) {
-    const auto number = static_cast<char>(revision);
-    const Bytes head = SettingsKey() + Bytes{'\x10', number, '\x18'};
-    const auto path = etcd_.FolderOf(0) / "member/snap/db";
-    const size_t place = ReadWholeFile(path).find(head + number);
-    ASSERT_NE(place, Bytes::npos);
-    std::fstream(path)
-        .seekp(static_cast<int64_t>(place + head.size()))
-        .put(static_cast<char>(number ^ 1));
   }
 
   // All three members, but the sound ones under a name that their certificates lack for now.
@@ -125,7 +107,8 @@ class DamagedRevision : public testing::Test {
   TestAuthority authority_;
   TestEtcd etcd_{loop_, authority_.Issue("etcd", CertificateUse::kEtcd, {"127.0.0.1"}), 3};
   TlsCredentials credentials_{authority_.Issue("node")};
-  EtcdStore damaged_{loop_, credentials_, {etcd_.endpoints()[0]}};
+  // Named twice, it bears itself out. So this store believes whatever it says.
+  EtcdStore damaged_{loop_, credentials_, {etcd_.endpoints()[0], etcd_.endpoints()[0]}};
   EtcdStore sound_{loop_, credentials_, {etcd_.endpoints()[1], etcd_.endpoints()[2]}};
   MetaStore::Revision before_claims_;
 };

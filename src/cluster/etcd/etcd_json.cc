@@ -127,6 +127,30 @@ MetaStore::Changes ParseRange(BytesView response) {
   });
 }
 
+std::string HeadsRequest(const std::vector<std::pair<std::string, MetaStore::Revision>>& reads) {
+  json gets = json::array();
+  for (const auto& [key, at] : reads) {
+    const json range = {{"key", ToBase64(key)},
+                        {"revision", std::to_string(at)},
+                        {"keys_only", true},
+                        {"serializable", true}};
+    gets.push_back({{"request_range", range}});
+  }
+  return json{{"success", gets}}.dump();
+}
+
+std::vector<Head> ParseHeads(size_t count, BytesView response) {
+  return Parse(response, [count](const json& parsed) {
+    std::vector<Head> heads(count);
+    for (size_t i = 0; i < count; ++i) {
+      for (const json& pair : List(parsed.at("responses").at(i).at("response_range"), "kvs")) {
+        heads[i] = {Number(pair, "mod_revision"), Number(pair, "version")};
+      }
+    }
+    return heads;
+  });
+}
+
 std::string WatchRequest(const std::string& prefix, MetaStore::Revision since) {
   json create = KeysUnder(prefix);
   create["start_revision"] = std::to_string(since + 1);

@@ -20,6 +20,16 @@ std::string PastRangeRequest(const std::string& key, MetaStore::Revision at);
 std::string ChangesRequest(const std::string& prefix, MetaStore::Revision since);
 MetaStore::Changes ParseRange(BytesView response);
 
+// A record without its key and value. Both are 0 if there is none.
+struct Head {
+  MetaStore::Revision revision = 0;
+  int64_t changes = 0;  // How often the key has been written.
+};
+
+// For each key at its revision. It waits for no disk.
+std::string HeadsRequest(const std::vector<std::pair<std::string, MetaStore::Revision>>& reads);
+std::vector<Head> ParseHeads(size_t count, BytesView response);
+
 struct WatchMessage {
   enum class Kind { kCreated, kProgress, kEvents, kCompacted };
   Kind kind;

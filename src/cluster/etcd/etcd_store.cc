@@ -4,6 +4,7 @@
 
 #include "cluster/etcd/checked_feed.h"
 #include "cluster/etcd/etcd_cross_check.h"
+#include "cluster/etcd/etcd_index_check.h"
 #include "cluster/etcd/etcd_json.h"
 #include "core/runtime/future.h"
 
@@ -55,6 +56,14 @@ Task<std::string> AskForRun(EtcdGateway& member) {
       co_await member.Post(Kind::kRead, "/v3/cluster/member/list", "{}"));
 }
 
+Task<MetaStore::Outcome> TransactAlone(EtcdGateway& etcd, EtcdIndexCheck& check,
+                                       MetaStore::Transaction transaction) {
+  co_await check.RequireSound(transaction.expect);
+  MetaStore::Outcome outcome = co_await Transact(etcd, transaction);
+  co_await check.MarkDamaged(outcome.got, outcome.revision);
+  co_return outcome;
+}
+
 // One of the records that it puts shows whether another member has decided alike.
 void GetOnePut(MetaStore::Transaction& transaction) {
   const auto is_got = [&](const auto& put) {
@@ -75,13 +84,17 @@ EtcdStore::EtcdStore(AsioLoop& loop, TlsCredentials& credentials,
     members_.push_back(std::make_unique<EtcdGateway>(*gateway_, member));
     past_reads_.emplace_back();
   }
+  if (members_.size() == 1) index_check_ = std::make_unique<EtcdIndexCheck>(*members_.front());
 }
 
 EtcdStore::~EtcdStore() = default;
 
 Task<MetaStore::Outcome> EtcdStore::CommitStored(Transaction transaction) {
+  if (index_check_) {
+    co_return co_await TransactAlone(*gateway_, *index_check_, std::move(transaction));
+  }
   const size_t gets = transaction.get.size();
-  if (members_.size() > 1) GetOnePut(transaction);
+  GetOnePut(transaction);
   for (size_t tries = 1;; ++tries) {
     size_t member = 0;
     Outcome outcome = co_await Transact(*gateway_, transaction, &member);
@@ -136,6 +149,10 @@ Task<std::optional<MetaStore::Changes>> EtcdStore::AwaitChanges(CheckedFeed& fee
   }
   std::optional<Changes> changes = co_await feed.first().ChangesAfter(since);
   if (!changes) co_return std::nullopt;
+  if (index_check_) {
+    co_await index_check_->MarkDamaged(changes->records, changes->through);
+    co_return changes;
+  }
   const size_t member = feed.first().member();
   if (!changes->records.empty()) {
     auto agreed = co_await feed.AwaitAgreement(since, Now() + cross_check_->UsualWait());
@@ -189,6 +206,7 @@ Task<std::vector<MetaStore::Record>> EtcdStore::ReadMember(size_t member, std::s
       Kind::kLargeRead, "/v3/kv/range", etcd_json::PastRangeRequest(prefix, at));
   Changes read = etcd_json::ParseRange(response);
   if (read.through < at) Fail(Fault::kUnreachable, "etcd answered from the past");
+  if (index_check_) co_await index_check_->MarkDamaged(read.records, at);
   co_return std::move(read.records);
 }
 
@@ -197,6 +215,7 @@ Task<MetaStore::Changes> EtcdStore::ReadAll(std::string prefix) {
   for (size_t tries = 1;; ++tries) {
     size_t member = 0;
     Changes all = co_await ReadRange(*gateway_, prefix, &member);
+    if (index_check_) co_await index_check_->MarkDamaged(all.records, all.through);
     if (!co_await cross_check_->Refutes(member, all, read)) co_return all;
     const Error error = Distrust(member);
     if (tries == members_.size()) throw error;

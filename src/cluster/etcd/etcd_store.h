@@ -15,6 +15,7 @@ class AsioLoop;
 class CheckedFeed;
 class EtcdCrossCheck;
 class EtcdGateway;
+class EtcdIndexCheck;
 
 // The real etcd, through its JSON gateway and mutual TLS.
 class EtcdStore final : public CheckedStore, public HasStoreHealth {
@@ -44,6 +45,7 @@ class EtcdStore final : public CheckedStore, public HasStoreHealth {
   std::vector<std::unique_ptr<EtcdGateway>> members_;  // Each talks to one member only.
   std::deque<Mutex> past_reads_;                       // By member.
   std::unique_ptr<EtcdCrossCheck> cross_check_;
+  std::unique_ptr<EtcdIndexCheck> index_check_;  // Only for a lone member.
   std::map<std::string, std::shared_ptr<CheckedFeed>> feeds_;
 };
 

@@ -45,7 +45,8 @@ Bytes SealRecord(std::string_view key, BytesView value) { return SealOf(key, val
 Record OpenRecord(Record stored, MetaStore::Revision at) {
   if (stored.revision == 0 && stored.value.empty()) return stored;
   const BytesView value = stored.value;
-  const bool in_time = stored.revision > 0 && stored.revision <= at;
+  const bool in_time =
+      stored.check != Check::kFailed && stored.revision > 0 && stored.revision <= at;
   if (in_time && IsLineage(stored.key)) {
     stored.value.clear();
   } else if (in_time && value.size() >= kSealBytes &&

@@ -120,9 +120,9 @@ class Joiner {
     co_return std::ranges::any_of(answers, [](auto& answer) { return answer.ok() && *answer; });
   }
 
-  Task<EtcdEntry> EnterWithoutData(bool all_new, std::optional<std::string> unused_token) {
+  Task<EtcdEntry> EnterWithoutData(std::optional<std::string> unused_token) {
     unused_token_ = std::move(unused_token);
-    if (std::optional<EtcdEntry> entry = co_await EnterIfNew(all_new)) {
+    if (std::optional<EtcdEntry> entry = co_await EnterIfNew()) {
       // The others may have no quorum to vouch for this member, if it is killed as etcd starts.
       NoteFirstRun(self_, *entry->token);
       co_return std::move(*entry);
@@ -151,7 +151,7 @@ class Joiner {
   bool MostWereEmpty() const { return !backed_.empty() || IsMost(found_empty_.size()); }
 
   // Yields nothing if this member has run before.
-  Task<std::optional<EtcdEntry>> EnterIfNew(bool all_new) {
+  Task<std::optional<EtcdEntry>> EnterIfNew() {
     RpcServer server;
     server.Handle<IsWaiting>([this](IsWaiting request) { return NoteEmpty(std::move(request)); });
     server.Handle<BackFounder>([this](BackFounder request) { return Back(std::move(request)); });
@@ -162,7 +162,7 @@ class Joiner {
     Step last = Step::kWait;
     for (int round = 0;; ++round) {
       if (round > 0) co_await Sleep(kRetryPause);
-      const auto ask = [&](size_t index) { return Ask(network, others_[index], all_new); };
+      const auto ask = [&](size_t index) { return Ask(network, others_[index]); };
       auto answers = co_await ForEach<Answer>(others_.size(), others_.size(), ask);
       Answer best;
       std::vector<EtcdMember> waiting;
@@ -179,14 +179,12 @@ class Joiner {
       if (best.memory == Memory::kHasRun) co_return std::nullopt;
 
       Step step = Step::kWait;
-      if (best.memory >= Memory::kNeverRan || all_new || MostWereEmpty()) {
+      if (best.memory >= Memory::kNeverRan || MostWereEmpty()) {
         step = best.memory >= Memory::kAwaited ? Step::kJoin : Step::kFound;
       }
       if (round == 1 && step == Step::kWait) {
         spdlog::warn("{} has no data, and waits until most members answer", self_.name);
       }
-      // Those that are started together, with nobody to agree with, need the same token.
-      if (step == Step::kFound && all_new) co_return AsFounder();
       // A member that is replaying its log shows its past for a moment, so two rounds must agree.
       if (std::exchange(last, step) != step) continue;
       if (step == Step::kJoin) co_return AsFounder(best.suffix);
@@ -228,7 +226,7 @@ class Joiner {
   }
 
   // Throws if `other` does not answer.
-  Task<Answer> Ask(Network& network, const EtcdMember& other, bool all_new) {
+  Task<Answer> Ask(Network& network, const EtcdMember& other) {
     auto members = co_await Try(ListMembers(other));
     if (!members.ok()) {
       const IsWaiting question{self_.name};
@@ -243,7 +241,7 @@ class Joiner {
     if (entry && TokenWith(unproven.suffix) == unused_token_) {
       co_return Answer{Memory::kResumed, unproven.suffix};
     }
-    if (entry && (all_new || MostWereEmpty())) co_return unproven;
+    if (entry && MostWereEmpty()) co_return unproven;
 
     // It may have been down, or behind, for all of this member's life.
     members = co_await Try(ListCurrentMembers(other));
@@ -343,8 +341,7 @@ class Joiner {
 
 std::string EtcdUrl(const Address& address) { return "https://" + address; }
 
-Task<EtcdEntry> PrepareToJoinEtcd(AsioLoop& loop, const Config& config, const EtcdMember& self,
-                                  bool all_new) {
+Task<EtcdEntry> PrepareToJoinEtcd(AsioLoop& loop, const Config& config, const EtcdMember& self) {
   Joiner joiner(loop, config, self);
   const bool alone = config.etcd.size() == 1;
   std::optional<std::string> unused_token = UndoFirstRun(self);
@@ -356,7 +353,7 @@ Task<EtcdEntry> PrepareToJoinEtcd(AsioLoop& loop, const Config& config, const Et
   }
   if (!unused_token) SetEtcdDataAside(self);
   if (alone) co_return joiner.AsFounder();
-  co_return co_await joiner.EnterWithoutData(all_new, std::move(unused_token));
+  co_return co_await joiner.EnterWithoutData(std::move(unused_token));
 }
 
 }  // namespace harbor

@@ -22,11 +22,9 @@ struct EtcdEntry {
 // Raft loses commits if an id comes back having forgotten them. So a member with no data waits
 // until one remembers it, or a quorum says that it never ran, or most members are found empty. Most
 // empty members choose one founder, whose fresh token shuts out the members of any earlier etcd.
-// With `all_new` it waits for nobody.
 //
 // Throws kUnavailable if it has run, and the others cannot replace it.
-Task<EtcdEntry> PrepareToJoinEtcd(AsioLoop& loop, const Config& config, const EtcdMember& self,
-                                  bool all_new);
+Task<EtcdEntry> PrepareToJoinEtcd(AsioLoop& loop, const Config& config, const EtcdMember& self);
 
 std::string EtcdUrl(const Address& address);
 

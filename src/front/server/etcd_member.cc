@@ -86,7 +86,7 @@ std::string EtcdProgram() {
 
 }  // namespace
 
-void RunEtcdMember(AsioLoop& loop, const Config& config, const std::string& name, bool all_new) {
+void RunEtcdMember(AsioLoop& loop, const Config& config, const std::string& name) {
   const EtcdMember& self = config.Etcd(name);
   CheckEtcdKeyPair(config, name);
   RequireFreePorts(config, self);
@@ -103,7 +103,7 @@ void RunEtcdMember(AsioLoop& loop, const Config& config, const std::string& name
         name);
     SetCopiedEtcdDataAside(self);
   }
-  const EtcdEntry entry = loop.Run(PrepareToJoinEtcd(loop, config, self, all_new));
+  const EtcdEntry entry = loop.Run(PrepareToJoinEtcd(loop, config, self));
 
   ForgetBacking(self);
   KeepEtcdDataSealed(self);

@@ -1,10 +1,22 @@
 import json
+import os
 import shutil
 import ssl
 from base64 import b64decode, b64encode
 from urllib.request import urlopen
 
+import pytest
+
 from harness.waiting import wait_until
+
+# Stands in for etcd, and holds its start back until told to go on.
+SLOW_ETCD = """#!/bin/sh
+case "$*" in *--data-dir*)
+    touch {folder}/reached
+    until [ -e {folder}/go ]; do sleep 0.1; done
+esac
+exec {etcd} "$@"
+"""
 
 
 class Member:
@@ -62,6 +74,15 @@ class Member:
         if not self.running():
             self.start()
         return self.get()
+
+
+def start_behind_gate(member, gate):
+    gate.mkdir()
+    (gate / "etcd").write_text(SLOW_ETCD.format(folder=gate, etcd=shutil.which("etcd")))
+    (gate / "etcd").chmod(0o755)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PATH", str(gate), prepend=os.pathsep)
+        member.start()
 
 
 def start_all(members):

@@ -1,0 +1,18 @@
+# A lone etcd member missed damage to its revisions
+
+**Found by** a model fixing [the same damage among three members](a-damaged-revision-splits-etcd.md). Another disputed the claim that no fix exists.
+
+**Showed** A bit was flipped in a record's revision, and nothing noticed. With the revision turned into that of the record before, a conditional write that had missed the change succeeded.
+
+**Cause** No seal can cover a revision, and there was no second member to ask.
+
+**Fix** etcd stores each revision twice: in the record, and in the index by which it reads its past. A client of a lone member reads the key at the revision that the record states, and just before it. The last change must lie between the two.
+It does so for each record that is new to it, and for each condition before a write. A record that fails is damaged, like one that fails its seal.
+
+Damage still passes if etcd has compacted both the true revision and the false one, which takes ten minutes or more. The record's value is then right, and every later change outranks it.
+
+**Test** `LoneMember.*`, and `test_a_damaged_revision_on_a_lone_member_is_noticed`, which was an expected failure.
+
+**Options** A counter inside the sealed value would need a new format, and etcd's conditions could not see it. Refusing a lone member would stop clusters that follow the manual.
+
+**Cost** Only with one member: a small read before each conditional write, and one after each answer that has new records. Neither waits for a disk. It was not timed.

@@ -1,0 +1,104 @@
+#include "cluster/etcd/etcd_index_check.h"
+
+#include <numeric>
+
+#include "cluster/etcd/etcd_json.h"
+#include "cluster/members/record_check.h"
+#include "core/base/checksum.h"
+
+namespace harbor {
+namespace {
+
+using KeyAt = EtcdIndexCheck::KeyAt;
+using Record = MetaStore::Record;
+
+constexpr auto kRead = EtcdGateway::Kind::kRead;
+constexpr MetaStore::Revision kPresent = 0;
+constexpr size_t kClaimsAtOnce = 512;
+constexpr size_t kReadsPerClaim = 3;
+
+// Yields the present revision. Throws kInvalid if `at` is not kept.
+Task<MetaStore::Revision> ReadAt(EtcdGateway& member, MetaStore::Revision at) {
+  const Bytes response =
+      co_await member.Post(kRead, "/v3/kv/range", etcd_json::PastRangeRequest("?", at));
+  co_return etcd_json::ParseRange(response).through;
+}
+
+Task<MetaStore::Revision> FindOldestKept(EtcdGateway& member, MetaStore::Revision kept) {
+  for (MetaStore::Revision gone = 0; gone + 1 < kept;) {
+    const MetaStore::Revision middle = std::midpoint(gone, kept);
+    const auto read = co_await Try(ReadAt(member, middle));
+    if (!read.ok() && !read.Is(Fault::kInvalid)) throw Error(read.error());
+    (read.ok() ? kept : gone) = middle;
+  }
+  co_return kept;
+}
+
+}  // namespace
+
+Task<> EtcdIndexCheck::MarkDamaged(std::vector<Record>& stored, Revision at) {
+  const auto print = [](const Record& one) { return std::pair(one.revision, Crc32c(one.value)); };
+  std::vector<KeyAt> claims;
+  for (const Record& record : stored) {
+    if (record.revision > 0 && record.revision <= at && sound_[record.key] != print(record)) {
+      claims.emplace_back(record.key, record.revision);
+    }
+  }
+  const std::set<KeyAt> damaged = co_await FindFalse(std::move(claims), at);
+  for (Record& record : stored) {
+    if (record.revision > at || damaged.contains({record.key, record.revision})) {
+      record.check = MetaStore::Check::kFailed;
+      marked_.emplace(record.key, record.revision);
+    } else {
+      sound_[record.key] = print(record);
+    }
+  }
+}
+
+Task<> EtcdIndexCheck::RequireSound(std::vector<KeyAt> expected) {
+  std::erase_if(expected,
+                [&](const KeyAt& one) { return one.second == 0 || marked_.contains(one); });
+  const std::set<KeyAt> damaged = co_await FindFalse(std::move(expected), kPresent);
+  if (!damaged.empty()) throw Error(Fault::kUnreachable, DescribeDamage(damaged.begin()->first));
+}
+
+Task<std::set<KeyAt>> EtcdIndexCheck::FindFalse(std::vector<KeyAt> claims, Revision at) {
+  auto found = co_await Try(AskIndex(claims, at));
+  if (found.Is(Fault::kInvalid) || !found->empty()) {
+    // It may have compacted more since the last look, or have been founded anew.
+    const Revision present = co_await ReadAt(member_, kPresent);
+    oldest_kept_ = co_await FindOldestKept(member_, present);
+    std::erase_if(claims, [present](const KeyAt& claim) { return claim.second > present; });
+    found = co_await Try(AskIndex(claims, at));
+  }
+  if (found.Is(Fault::kInvalid)) throw Error(Fault::kUnreachable, found.error().what());
+  co_return std::move(*found);
+}
+
+Task<std::set<KeyAt>> EtcdIndexCheck::AskIndex(std::span<const KeyAt> claims, Revision at) {
+  const Revision oldest = oldest_kept_;
+  std::set<KeyAt> damaged;
+  while (!claims.empty()) {
+    const auto batch = claims.first(std::min(claims.size(), kClaimsAtOnce));
+    claims = claims.subspan(batch.size());
+    std::vector<KeyAt> reads;
+    for (const auto& [key, revision] : batch) {
+      reads.emplace_back(key, at);
+      reads.emplace_back(key, std::max(revision, oldest));
+      reads.emplace_back(key, std::max(revision - 1, oldest));
+    }
+    const std::vector<etcd_json::Head> heads = etcd_json::ParseHeads(
+        reads.size(), co_await member_.Post(kRead, "/v3/kv/txn", etcd_json::HeadsRequest(reads)));
+    for (size_t i = 0; i < batch.size(); ++i) {
+      const Revision claimed = batch[i].second;
+      const auto& [now, then, before] = std::tie(
+          heads[kReadsPerClaim * i], heads[kReadsPerClaim * i + 1], heads[kReadsPerClaim * i + 2]);
+      const bool changed_later = then.changes != now.changes;
+      const bool changed_earlier = claimed > oldest && before.changes == now.changes;
+      if (now.revision == claimed && (changed_later || changed_earlier)) damaged.insert(batch[i]);
+    }
+  }
+  co_return damaged;
+}
+
+}  // namespace harbor
