@@ -8,7 +8,7 @@ compared each item with the journal and the manual. It reran none of the cases. 
 | Caveat of 0.2.0 | Now |
 | --- | --- |
 | Disks keep what they sync, and no process is hostile | **Inherent** for disks: if all lie, nothing is left. Hostile processes are outside the [design](who-answered.md#calls). **Fixed** for a peer that [only receives](bugs/a-receiver-deposes-its-source.md). **Open:** [any other peer](#any-trusted-peer-may-ship) may ship to a standby. |
-| Operators must not evict a node that may return, restore etcd, or misuse `--new` | **Fixed** for [eviction](bugs/evicting-paused-nodes-loses-data-for-good.md), which needs consent, and a [restored etcd](bugs/restored-etcd-rolls-logs-back.md), which stops logs once a node with the true directory answers. **Open:** until then the old state is served, and [`--new`](bugs/returning-etcd-member-wedges-rebuilt-etcd.md) is taken at its word. |
+| Operators must not evict a node that may return, restore etcd, or misuse `--new` | **Fixed** for [eviction](bugs/evicting-paused-nodes-loses-data-for-good.md), which needs consent, and a [restored etcd](bugs/restored-etcd-rolls-logs-back.md), which stops logs once a node with the true directory answers. **Open:** until then the old state is served. `--new` is [no longer believed](bugs/member-called-new-undoes-commits.md). |
 | A filtered peer covers only its keys | **Inherent:** it is sent no others. `status` [now says so](bugs/status-says-a-filtered-copy-would-lose-nothing.md). |
 | Two standbys of one name are not told apart | **[Fixed](bugs/twin-standby-takes-confirmed-writes.md).** A copy of a standby's disks and etcd is **inherent**: it holds all that the original could show. |
 | `promote --consistent` and `rejoin` drop entries | **Inherent:** one moment, or one history, means dropping what lies beyond it. Both export it. |

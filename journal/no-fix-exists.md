@@ -16,8 +16,8 @@ The first three rows were changed and tested. The rest is reasoning, and [the kn
 | A resent command counts twice | Dropping a repeat of the same bytes | **Holds.** Two meant `INCR`s are the same bytes as one that was resent. The id has to come from the application, as a key that a script checks. |
 | `HARBOR.LOG` goes on past a dropped entry after a reconnect | Refusing positions near a fork | **Holds** for this request, which names only a position: a reader of the new history sends the same. A reader can compare its last entry, as `harbor log read` does. |
 | Files of 0.1.0 from another cluster are served | Checksums that name the cluster | **Holds.** 0.1.0 wrote none, and its files must open. A folder is labelled when a later release first opens it, so only a mix from before then, or of single files, passes. |
-| `--new` on a member that has run | Asking the other members | **Holds** in the one case left. A member that remembers it is already heeded. If none that does answers, an emptied member and a new one look alike, which is why the flag exists. |
-| A lone etcd's damaged revision | A checksum over the revision | **Holds** for Harbor's records: etcd assigns the revision after the value is sealed, and a lone member has nobody to be compared with. Three members catch it. |
+| `--new` on a member that has run | Not believing the flag | **Wrong.** [An emptied member and a new one can both wait](bugs/member-called-new-undoes-commits.md). |
+| A lone etcd's damaged revision | A second copy of the revision | **Wrong.** [etcd's index has one](bugs/lone-etcd-misses-a-damaged-revision.md). |
 
-Most of these cases have since got a test that is expected to fail: in `tests/simulated/identity/no_trace_test.cc`, `src/front/resp/no_trace_test.cc`, `test_open_recover.py`, `test_etcd_members.py` and `test_etcd_revisions.py`.
+Most of these cases have since got a test that is expected to fail: in `tests/simulated/identity/no_trace_test.cc`, `src/front/resp/no_trace_test.cc` and `test_open_recover.py`.
 Mixed files of 0.1.0 have none. That would take two clusters of that release whose files have the same names, and no such pair was made. Nor has a scan from an old slot map.

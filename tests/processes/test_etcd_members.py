@@ -29,15 +29,20 @@ def test_members_may_start_one_by_one(members):
     assert wait_until(third.get, "the third to join") == [b"before the third"]
 
 
-def check_that_emptying_undoes_no_commit(emptied, behind, current, options=()):
+def check_that_emptying_undoes_no_commit(emptied, behind, current, called_new=False):
     current.put(b"committed")
     emptied.kill()
     current.kill()
     emptied.wipe()
 
-    emptied.start(*options)
-    wait_until(lambda: emptied.has_data() or emptied.said("has no data"), "it to decide")
-    behind.start()
+    if called_new:
+        behind.start()
+        wait_until(behind.lists_members, "it to answer")
+        emptied.start("--new")
+    else:
+        emptied.start()
+        wait_until(lambda: emptied.has_data() or emptied.said("has no data"), "it to decide")
+        behind.start()
     verdicts = ("has lost its data", "has no quorum")
     wait_until(lambda: behind.get() or any(map(emptied.said, verdicts)), "them to meet")
     assert behind.get() == []
@@ -47,18 +52,17 @@ def check_that_emptying_undoes_no_commit(emptied, behind, current, options=()):
     assert wait_until(emptied.revive_and_get, "the emptied member to rejoin") == [b"committed"]
 
 
-@pytest.mark.parametrize("options", [[], ["--new"]], ids=["plain", "called-new"])
-def test_an_emptied_member_that_starts_first_undoes_no_commit(members, options):
+def test_an_emptied_member_that_starts_first_undoes_no_commit(members):
     _, behind, current = members
     start_all(members)
     behind.kill()
     wait_until(current.get, "a leader")
-    check_that_emptying_undoes_no_commit(*members, options)
+    check_that_emptying_undoes_no_commit(*members)
 
 
 @pytest.mark.skipif((HARBOR.parent / "etcd").exists(), reason="a bundled etcd cannot be held back")
-@pytest.mark.parametrize("options", [[], ["--new"]], ids=["plain", "called-new"])
-def test_a_member_that_missed_anothers_whole_life_is_no_witness(members, tmp_path, options):
+@pytest.mark.parametrize("called_new", [False, True], ids=["plain", "called-new"])
+def test_a_member_that_missed_anothers_whole_life_is_no_witness(members, tmp_path, called_new):
     emptied, behind, current = members
     start_all([behind, current])
     start_behind_gate(emptied, tmp_path / "gate")
@@ -67,7 +71,7 @@ def test_a_member_that_missed_anothers_whole_life_is_no_witness(members, tmp_pat
     (tmp_path / "gate/go").touch()
     wait_until(emptied.get, "a quorum")
     wait_until(current.get, "a leader")
-    check_that_emptying_undoes_no_commit(*members, options)
+    check_that_emptying_undoes_no_commit(*members, called_new)
 
 
 def test_etcd_takes_no_request_that_it_cannot_read_back_at_start(members):

@@ -2,6 +2,7 @@ import json
 import os
 import shutil
 import ssl
+import tomllib
 from base64 import b64decode, b64encode
 from urllib.request import urlopen
 
@@ -55,6 +56,17 @@ class Member:
         url = f"https://{self._process['client']}{path}"
         with urlopen(url, body, timeout, context=self._tls) as reply:
             return reply.read()
+
+    def lists_members(self):
+        """Its peer port does so even without a quorum."""
+        listed = tomllib.loads(self._site.config.read_text())["etcd"]
+        (own,) = (one for one in listed if one["name"] == self._process["name"])
+        url = f"https://{own['host']}:{own['peer_port']}/members"
+        try:
+            with urlopen(url, None, 2, context=self._tls) as reply:
+                return len(json.load(reply)) == len(listed)
+        except OSError:
+            return False
 
     def put(self, value):
         request = {"key": b64encode(b"key").decode(), "value": b64encode(value).decode()}
