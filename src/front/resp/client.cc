@@ -1,5 +1,6 @@
 #include "front/resp/client.h"
 
+#include "core/base/checksum.h"
 #include "core/base/slots.h"
 
 namespace harbor::resp {
@@ -29,7 +30,20 @@ void Client::Reset() {
   follows = false;
   name.clear();
   multi.reset();
+  Unwatch();
+}
+
+void Client::Unwatch() {
   watching = {};
+  watched_slots.End();
+}
+
+void Client::LoseWatchesOfMovedLogs() {
+  watched_slots.LoseWhere([this](uint16_t slot) { return !node.Owns(node.LogOf(slot)); });
+}
+
+uint64_t Client::Sender() const {
+  return Mix(Mix(Crc32c(user)) ^ Crc32c(BytesView(address).substr(0, address.rfind(':'))));
 }
 
 std::optional<uint16_t> SlotOfKeys(const Command& command, Args args) {

@@ -2,6 +2,7 @@
 
 #include "front/resp/log_page.h"
 #include "front/resp/pipeline.h"
+#include "front/resp/watched_slots.h"
 
 namespace harbor::resp {
 
@@ -62,6 +63,7 @@ struct Client {
   std::string library_version;
   std::optional<OpenMulti> multi;
   Watching watching;
+  WatchedSlots watched_slots{node.jobs->lost_watches};
   std::map<uint64_t, ListedTerms> listed;  // By log.
   // Set once the wait before the one that is starting has ended.
   Future<> earlier_wait;
@@ -74,6 +76,10 @@ struct Client {
 
   // Returns it to the state of a new connection.
   void Reset();
+  void Unwatch();
+  void LoseWatchesOfMovedLogs();
+  // A hash of its user and host, which is all that a program's connections are known to share.
+  uint64_t Sender() const;
   // A branch has no peer, and an application must run there unchanged. So its commit is enough.
   Service service() const { return {confirms && node.branch() == nullptr, follows}; }
   // It follows the primary, which is not this cluster.

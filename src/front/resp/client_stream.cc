@@ -111,8 +111,11 @@ BytesView ClientStream::Read(size_t limit, ErrorCode& error) {
   // A whole record, so that OpenSSL keeps no input which the socket would not announce.
   size_t size = 0;
   ERR_clear_error();
+  errno = 0;
   const int result = SSL_read_ex(ssl_.get(), buffer.data(), buffer.size(), &size);
+  const bool was_reset = errno == ECONNRESET;
   const auto awaited = result == 1 ? std::nullopt : AwaitedBy(ssl_.get(), result, error);
+  if (error && was_reset) error = asio::error::connection_reset;
   if (awaited) error = asio::error::would_block;
   read_awaits_ = awaited.value_or(Socket::wait_read);
   return {buffer.data(), size};

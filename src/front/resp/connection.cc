@@ -141,6 +141,8 @@ void Connection::TakeInput() {
   }
   reading_ = false;
   if (lingering_since_) return error ? Close() : Read();
+  // The second is how TLS ends if the client closes its socket without a word.
+  if (error == asio::error::eof || error == asio::error::connection_aborted) session_->NoteHangUp();
   if (error == asio::error::eof) {
     input_ended_ = Now();
     session_->EndInput();

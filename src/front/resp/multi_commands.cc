@@ -1,3 +1,4 @@
+#include "core/base/slots.h"
 #include "front/resp/client.h"
 
 namespace harbor::resp {
@@ -61,6 +62,11 @@ Task<> WatchKeys(Client& client, Args args) {
   co_await client.WithLog(slot, [&](auto log) { return AddWatches(log, keys, watching); });
   watching.slot = slot;
   watching.bytes = bytes;
+  if (client.access < Access::kReadWrite) co_return;
+  for (const BytesView key : keys) {
+    client.watched_slots.Add(client.Sender(), SlotOf(key));
+  }
+  client.LoseWatchesOfMovedLogs();
 }
 
 Task<> Watch(Client& client, Args args, Reply& reply) {
@@ -80,7 +86,7 @@ Task<> Watch(Client& client, Args args, Reply& reply) {
 
 void Unwatch(Client& client, Args /*args*/, Reply& reply) {
   // Within MULTI it takes effect at EXEC, which has checked the watches by then.
-  if (!client.multi) client.watching = {};
+  if (!client.multi) client.Unwatch();
   reply.Ok();
 }
 
@@ -94,7 +100,7 @@ void Begin(Client& client, Args /*args*/, Reply& reply) {
 void Discard(Client& client, Args /*args*/, Reply& reply) {
   if (!client.multi) Reject("ERR DISCARD without MULTI");
   client.multi.reset();
-  client.watching = {};
+  client.Unwatch();
   reply.Ok();
 }
 
@@ -136,13 +142,14 @@ void Exec(Client& client, Args args, Reply& reply) {
   // Checked here and not by the table, since even a malformed EXEC ends the transaction.
   if (args.size() > 1) {
     client.multi.reset();
-    client.watching = {};
+    client.Unwatch();
     Reject(
         "EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command");
   }
   if (!client.multi) Reject("ERR EXEC without MULTI");
   OpenMulti open = *std::exchange(client.multi, std::nullopt);
   Watching watching = std::exchange(client.watching, {});
+  client.watched_slots.EndByExec();
   if (open.crosses_slots) RejectCrossSlot();
   if (open.spoiled) Reject("EXECABORT Transaction discarded because of previous errors.");
   if (watching.failed) return reply.NilArray();
@@ -162,7 +169,8 @@ void Exec(Client& client, Args args, Reply& reply) {
     return reply.NilArray();
   }
   if (open.has_keyless) open.commands = AnswerKeyless(client, open.commands);
-  auto multi = std::make_shared<Multi>(std::move(open.commands), std::move(watching.watches));
+  auto multi = std::make_shared<Multi>(std::move(open.commands), std::move(watching.watches),
+                                       client.Sender(), *slot);
   try {
     client.pipeline.Extend(*slot, client.service()).Add(multi, *slot, client.protocol);
   } catch (const Rejection& rejection) {

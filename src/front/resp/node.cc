@@ -110,9 +110,17 @@ Task<> Node::FollowChanges() {
         scope_.Spawn(FollowWatermarks(served));
       }
     }
-    if (!std::ranges::includes(own_logs_, before)) last_loss_ = Now();
+    if (!std::ranges::includes(own_logs_, before)) NoteLoss();
     news.Notify();
     co_await router.changed().Wait();
+  }
+}
+
+void Node::NoteLoss() {
+  last_loss_ = Now();
+  begun_scans.NoteMove(Now() + kStaleMapTime);
+  for (const auto& [id, client] : clients) {
+    client->LoseWatchesOfMovedLogs();
   }
 }
 

@@ -1,12 +1,14 @@
 #pragma once
 
 #include "front/resp/authenticator.h"
+#include "front/resp/begun_scans.h"
 #include "front/resp/counters.h"
 #include "front/resp/options.h"
 #include "front/resp/peer_rounds.h"
 #include "front/resp/primary_site.h"
 #include "front/resp/recent_keys.h"
 #include "front/resp/request_job.h"
+#include "front/resp/watch_relay.h"
 #include "log/owner/served_log.h"
 
 namespace harbor::resp {
@@ -54,6 +56,8 @@ class Node {
  public:
   // How soon a held request looks again if nothing is heard.
   static constexpr Duration kRetryPause = 50ms;
+  // A slot map that a client read just before a log left may lack the node that it went to.
+  static constexpr Duration kStaleMapTime = 1s;
 
   Node(LogRouter& router, RespOptions options);
 
@@ -77,6 +81,7 @@ class Node {
   std::shared_ptr<ServedLog> LastServed(LogId log) const;
   // The logs that it serves, or is about to.
   const std::vector<LogId>& own_logs() const { return own_logs_; }
+  bool Owns(LogId log) const { return std::ranges::binary_search(own_logs_, log); }
   // When one of those last went to another node, if ever.
   std::optional<Instant> last_loss() const { return last_loss_; }
   void CountWrites(uint32_t writes, Duration latency);
@@ -93,6 +98,8 @@ class Node {
   PeerRounds peer_rounds{options.await_peer, news};
   PrimarySite primary_site{router, options.find_primary, [this] { view_replies.clear(); }};
   RecentKeys recent_keys;
+  BegunScans begun_scans{router};
+  WatchRelay watch_relay{router, jobs->lost_watches};
   uint64_t last_client_id = 0;
   std::map<uint64_t, Client*> clients;
   // Encoded replies that depend only on a cluster's slot map. Emptied when one may have changed.
@@ -100,6 +107,7 @@ class Node {
 
  private:
   Task<> FollowChanges();
+  void NoteLoss();
   Task<> FollowWatermarks(std::shared_ptr<ServedLog> served);
 
   std::vector<LogId> own_logs_;

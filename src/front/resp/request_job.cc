@@ -118,6 +118,13 @@ void RequestJob::EndEntry(Transaction& transaction) {
 void RequestJob::RunMulti(const Multi& multi, Transaction& transaction, Reply& reply) {
   const auto changed = [&](const auto& watch) { return transaction.Changed(*watch); };
   if (std::ranges::any_of(multi.watches, changed)) return reply.NilArray();
+  if (multi.watches.empty() && multi.commands.writes() &&
+      context_->lost_watches.Take(multi.sender, multi.slot)) {
+    throw Abort(
+        "EXECABORT a WATCH of this user and host was lost with its connection or node, and may "
+        "have "
+        "been for this transaction; start it again");
+  }
   reply.Array(multi.commands.requests().size());
   for (const RequestList::Request& request : multi.commands.requests()) {
     RunCommand(multi.commands, request, transaction, reply);

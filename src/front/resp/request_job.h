@@ -4,6 +4,7 @@
 #include "front/resp/budget.h"
 #include "front/resp/cursors.h"
 #include "front/resp/keepers.h"
+#include "front/resp/lost_watches.h"
 #include "front/resp/presence.h"
 #include "front/resp/refused_writes.h"
 #include "front/resp/request_list.h"
@@ -19,6 +20,7 @@ struct JobContext {
   Budget confirming_budget;
   Cursors cursors;
   Scripts scripts;
+  LostWatches lost_watches;
 
   Budget& BudgetFor(bool confirms) { return confirms ? confirming_budget : budget; }
   size_t used_bytes() const { return budget.used() + confirming_budget.used(); }

@@ -60,6 +60,8 @@ std::string ErrorBehindWatch(std::string_view error);
 struct Multi {
   RequestList commands;
   std::vector<std::shared_ptr<KeyWatch>> watches;
+  uint64_t sender = 0;  // See Client::Sender.
+  uint16_t slot = 0;
 };
 
 }  // namespace harbor::resp

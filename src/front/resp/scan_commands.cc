@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "cluster/members/planning.h"
+#include "core/base/checksum.h"
 #include "core/base/slots.h"
 #include "front/resp/client.h"
 #include "front/resp/collection_calls.h"
@@ -19,8 +20,6 @@ constexpr size_t kMaxPageBytes = kMiB;
 // Redis returns a collection of this size in one page, and programs come to rely on it.
 constexpr size_t kSmallHashFields = 128;
 constexpr size_t kSmallSetMembers = 512;
-// A slot map that a client read just before a log left may lack the node that it went to.
-constexpr Duration kStaleMapTime = 1s;
 
 struct ScanOptions {
   size_t count = 10;
@@ -229,13 +228,8 @@ std::vector<uint32_t> ShownLogs(const Node& node) {
   Reject("ERR invalid cursor: this node's slots have changed; start again from 0 on every node");
 }
 
-// A log could go from a node that the client has yet to scan to one that it has finished. The error
-// is none that libraries retry, since they would go on with this node alone.
-void CheckLogsStay(Client& client) {
+bool LogsStay(Client& client) {
   const Node& node = client.node;
-  if (client.BelongsElsewhere()) {
-    Reject("ERR this node is not the primary's; read the slot map, and start SCAN again from 0");
-  }
   // A node that has just started gets logs once it is marked up.
   const Member* self = node.view().Find(node.router.self());
   const bool joined = self != nullptr && self->up && !self->stopping;
@@ -243,13 +237,37 @@ void CheckLogsStay(Client& client) {
   const std::optional<Instant> loss = node.last_loss();
   const Instant told_at = std::exchange(client.knows_moves_at, Now());
   const bool just_lost =
-      loss && (Now() < *loss + kStaleMapTime || told_at < *loss || node.own_logs().empty());
+      loss && (Now() < *loss + Node::kStaleMapTime || told_at < *loss || node.own_logs().empty());
   // One that is warming up has no moves planned yet.
   const bool any_warming = std::ranges::any_of(node.view().members, [](const auto& member) {
     return member.second.TakesWork() && member.second.warming;
   });
-  if (joined && !just_lost && !any_warming && PlanMoves(node.view(), /*balance=*/true).empty())
-    return;
+  return joined && !just_lost && !any_warming && PlanMoves(node.view(), /*balance=*/true).empty();
+}
+
+// If the pattern begins with plain text that has a hash tag, all of its keys have that slot.
+std::optional<uint16_t> OnlySlotOf(BytesView pattern) {
+  const BytesView text = pattern.substr(0, pattern.find_first_of("*?[\\"));
+  const size_t open = text.find('{');
+  const size_t close = text.find('}', open);
+  if (close == BytesView::npos || close == open + 1) return std::nullopt;
+  return SlotOf(text);
+}
+
+// A log could go from a node that the client has yet to scan to one that it has finished. The error
+// is none that libraries retry, since they would go on with this node alone.
+void RequireNoMove(Client& client, const ScanOptions& options, bool starts) {
+  Node& node = client.node;
+  bool may_miss = !LogsStay(client);
+  const std::optional<uint16_t> slot = OnlySlotOf(options.pattern);
+  if (starts && !(slot && node.Owns(node.LogOf(*slot)))) {
+    const uint64_t scan =
+        client.Sender() ^
+        Crc32c(fmt::format("{} {} {}", options.count, options.type.value_or(""), options.pattern));
+    may_miss |= node.begun_scans.MayBeOvertaken(scan);
+    node.begun_scans.NoteStart(scan, may_miss);
+  }
+  if (!may_miss) return;
   Reject(
       "ERR logs are moving between nodes, so SCAN could miss keys; start again from 0 on every "
       "node, or use HARBOR.SCAN");
@@ -260,11 +278,15 @@ Task<> Scan(Client& client, Args args, Reply& reply) {
   Cursors& cursors = node.jobs->cursors;
   const uint64_t cursor = CursorArg(args[1]);
   const ScanOptions options = ParseOptions(args.subspan(2), Type::kNone);
+  if (cursor == 0) co_await node.begun_scans.Count();
   const std::vector<uint32_t> logs = ShownLogs(node);
   const Bytes subject = fmt::format("logs {}", fmt::join(logs, " "));
   Cursors::Place place = cursor == 0 ? Cursors::Place{subject} : cursors.Load(cursor);
   if (place.subject != subject) RejectMovedLogs();
-  CheckLogsStay(client);
+  if (client.BelongsElsewhere()) {
+    Reject("ERR this node is not the primary's; read the slot map, and start SCAN again from 0");
+  }
+  RequireNoMove(client, options, /*starts=*/cursor == 0);
 
   std::vector<Bytes> keys;
   // Goes on to further logs until the page is full, so that a small node is scanned in one call.

@@ -5,6 +5,7 @@
 #include "core/runtime/ticks.h"
 #include "core/system/user_port.h"
 #include "front/resp/connection.h"
+#include "front/resp/fellow_ports.h"
 #include "front/resp/refusals.h"
 
 namespace harbor {
@@ -35,6 +36,10 @@ class Server final : public RespServer {
     }
   }
 
+  void ConnectFellowPorts(Cluster& cluster, RpcServer& server) override {
+    resp::ConnectFellowPorts(node_, cluster, server);
+  }
+
   uint16_t port() const override { return port_; }
   const RespCounters& counters() const override { return node_.counters; }
   size_t backlog_bytes() const override { return node_.backlog_bytes; }
@@ -57,6 +62,7 @@ class Server final : public RespServer {
     while (!connections_.empty() && Now() < deadline) {
       co_await connection_closed_.Wait(deadline);
     }
+    co_await node_.watch_relay.TellOwners();
   }
 
  private:

@@ -16,6 +16,9 @@ class context;
 
 namespace harbor {
 
+class Cluster;
+class RpcServer;
+
 // A node's client port: the Redis Cluster protocol. Create, use and destroy it on the loop that
 // runs `io`. Destroying it closes every connection at once.
 class RespServer {
@@ -29,6 +32,9 @@ class RespServer {
                                             LogRouter& logs, RespOptions options,
                                             TlsSource tls = {});
   virtual ~RespServer() = default;
+
+  // As the function of that name. A branch's port does without.
+  virtual void ConnectFellowPorts(Cluster& cluster, RpcServer& server) = 0;
 
   virtual uint16_t port() const = 0;
   virtual const RespCounters& counters() const = 0;

@@ -60,8 +60,25 @@ Session::Session(Node& node, std::string address, std::function<void()> wake,
 }
 
 Session::~Session() {
+  if (HasAnsweredAll() && (input_ended_ || client_.quitting))
+    client_.watched_slots.NoteRepliesRead();
+  if (client_.quitting && !client_.outdated) client_.Unwatch();
+  client_.watched_slots.LoseAll();
   node_.clients.erase(client_.id);
   node_.backlog_bytes -= request_bytes_;
+}
+
+bool Session::HasAnsweredAll() const {
+  return pipeline_.empty() && !lone_ && output_.empty() && sending_bytes_ == 0;
+}
+
+// Programs often end without UNWATCH. A library that hangs up on a request will send it again.
+void Session::NoteHangUp() {
+  if (HasAnsweredAll() && out_of_input_ && !parser_.within_request() && !client_.multi) {
+    client_.watched_slots.NoteRepliesRead();
+    client_.Unwatch();
+  }
+  client_.watched_slots.LoseAll();
 }
 
 void Session::Feed(BytesView bytes, Instant kept_until) {
@@ -70,6 +87,7 @@ void Session::Feed(BytesView bytes, Instant kept_until) {
   const bool came_after_replies = kept_until == Instant{} && pipeline_.empty() && output_.empty();
   if (came_after_replies && !parser_.within_request() && !lone_) {
     pipeline_.refused_writes().NotePause();
+    client_.watched_slots.NoteRepliesRead();
   }
   pipeline_.refused_writes().SetListening(false);
   parser_.Feed(bytes);

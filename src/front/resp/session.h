@@ -25,6 +25,9 @@ class Session {
   // What TakeOutput last gave has been sent.
   void OutputSent() { sending_bytes_ = 0; }
 
+  // The client has closed its end, and nothing has reset the connection.
+  void NoteHangUp();
+
   // Does a bounded amount of work, and calls `wake` if there is more.
   void Step();
 
@@ -62,6 +65,7 @@ class Session {
   };
 
   bool lone_running() const { return lone_ && lone_->started; }
+  bool HasAnsweredAll() const;
   size_t IntakeRoom() const;
   size_t ReadAheadBytes() const { return account_.allowance() / 4; }
   bool MayTakeRequests();

@@ -129,6 +129,7 @@ class NodeProcess {
     client_options.find_primary = std::bind_front(&Core::FindPrimaryMap, core_.get());
     clients_ = RespServer::Listen(io_, JoinAddress(ip_, node_.client_port), core_->logs(),
                                   std::move(client_options), ClientTls());
+    clients_->ConnectFellowPorts(core_->cluster(), core_->server());
     // They may have changed while the node waited for etcd.
     clients_->SetUsers(users_);
     branch_ports_.emplace(core_->logs(), core_->server(),

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <deque>
+
+#include "core/runtime/shared_rounds.h"
+#include "log/owner/served_log.h"
+
+namespace harbor::resp {
+
+// The `SCAN 0`s that a node has answered.
+struct ScanHistory {
+  struct Start {
+    uint64_t scan = 0;  // A hash of its sender and its options.
+    uint64_t age_ms = 0;
+    HARBOR_FIELDS(scan, age_ms);
+  };
+
+  std::vector<Start> starts;
+  uint64_t span_ms = 0;  // How far back it is complete.
+  HARBOR_FIELDS(starts, span_ms);
+};
+
+// A client scans the nodes one by one. If a log leaves this node after a scan has begun on another,
+// and before it begins here, the scan is *overtaken*: it may never meet that log. This finds such
+// scans, on whichever connection they come, as the starts that another node has seen more than
+// this.
+class BegunScans {
+ public:
+  using Ask = std::function<Task<ScanHistory>(NodeId)>;
+
+  explicit BegunScans(LogRouter& router) : router_(router) {}
+
+  // Until then, and on a branch's port, no scan counts as overtaken.
+  void Connect(Ask ask) { ask_ = std::move(ask); }
+  ScanHistory History() const;
+
+  // A log has left, and scans that begin before `known_at` may not know of that.
+  void NoteMove(Instant known_at) { uncounted_move_ = known_at; }
+  // Asks the other owners, if that is yet to be done since the last move.
+  Task<> Count();
+  // True also while an owner has not answered.
+  bool MayBeOvertaken(uint64_t scan) const;
+  void NoteStart(uint64_t scan, bool refused);
+
+ private:
+  enum class Kind : uint8_t { kElsewhere, kAnswered, kRefused };
+  struct Start {
+    Instant at;
+    Kind kind;
+    uint64_t scan;
+
+    auto operator<=>(const Start&) const = default;
+  };
+
+  bool NeedsCount() const;
+  Task<> AskOwners();
+  std::map<uint64_t, int> Unmatched(const ScanHistory& other, Instant asked_at, Instant move) const;
+
+  LogRouter& router_;
+  Ask ask_;
+  std::deque<Start> starts_;
+  Instant complete_since_ = Now();
+  std::optional<Instant> uncounted_move_;
+  std::map<uint64_t, int> overtaken_;  // How many of each.
+  Instant overtaken_until_{};
+  SharedRounds rounds_{[this] { return AskOwners(); }};
+};
+
+}  // namespace harbor::resp

@@ -1,0 +1,43 @@
+#include "front/resp/fellow_ports.h"
+
+namespace harbor::resp {
+namespace {
+
+constexpr CallOptions kCall{Priority::kRead, 2s};
+
+struct ListScans {
+  static constexpr std::string_view kMethod = "clients.scans";
+  using Reply = ScanHistory;
+
+  HARBOR_FIELDS();
+};
+
+struct NoteLostWatches {
+  static constexpr std::string_view kMethod = "clients.lost_watches";
+  using Reply = Empty;
+
+  std::vector<LostWatch> watches;
+  HARBOR_FIELDS(watches);
+};
+
+Task<ScanHistory> HistoryOf(const BegunScans& scans) { co_return scans.History(); }
+
+Task<Empty> NoteAll(LostWatches& watches, NoteLostWatches request) {
+  for (const LostWatch& watch : request.watches) {
+    watches.Note(watch);
+  }
+  co_return {};
+}
+
+}  // namespace
+
+void ConnectFellowPorts(Node& node, Cluster& cluster, RpcServer& server) {
+  server.Handle<ListScans>([&node](ListScans) { return HistoryOf(node.begun_scans); });
+  node.begun_scans.Connect([&cluster](NodeId to) { return cluster.Call(to, ListScans{}, kCall); });
+  server.Handle<NoteLostWatches>(std::bind_front(NoteAll, std::ref(node.jobs->lost_watches)));
+  node.watch_relay.Connect([&cluster](NodeId to, const std::vector<LostWatch>& watches) {
+    return cluster.Call(to, NoteLostWatches{watches}, kCall);
+  });
+}
+
+}  // namespace harbor::resp
