@@ -307,13 +307,52 @@ TEST_F(CollectionsTest, CommandTellsLibrariesWhereTheKeysAre) {
   EXPECT_THAT(caller.Ask("COMMAND INFO blmpop"), HasSubstr("+write +blocking +movablekeys"));
 }
 
-using OpenBugOfSets = CollectionsTest;
+class SetScanTest : public CollectionsTest {
+ protected:
+  SetScanTest() { AskWithNumbers({"SADD", "b"}, 2000); }
 
-TEST_F(OpenBugOfSets, AScanThatChangesNodesTwiceGetsAnError) {
-  AskWithNumbers({"SADD", "b"}, 2000);
-  const uint64_t cursor = std::stoull(Words(caller.Ask("SSCAN b 1500"))[0]);
-  const std::string of_another_node = caller.Ask(fmt::format("SSCAN b {}", cursor ^ 1));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(of_another_node, StartsWith("*2")), "ERR invalid cursor");
+  std::string AskAnotherNode(const std::string& cursor) {
+    Node another(router, options);
+    return Caller(world, another).Ask(fmt::format("SSCAN b {} COUNT 100", cursor));
+  }
+};
+
+TEST_F(SetScanTest, ItGoesOnThoughEveryPageIsFromAnotherNode) {
+  for (std::string cursor : {"0", "1500"}) {
+    std::vector<std::string> seen;
+    do {
+      const std::string page = AskAnotherNode(cursor);
+      ASSERT_THAT(page, StartsWith("*2"));
+      const auto words = Words(page);
+      cursor = words[0];
+      seen.insert(seen.end(), words.begin() + 1, words.end());
+    } while (cursor != "0");
+    EXPECT_EQ(seen.size(), 2000);
+    EXPECT_EQ(std::set(seen.begin(), seen.end()).size(), 2000);
+  }
+}
+
+TEST_F(SetScanTest, OneScanDoesNotRetireTheCursorOfAnother) {
+  const auto after = [&](const std::string& cursor) {
+    return Words(caller.Ask("SSCAN b " + cursor));
+  };
+  const std::string slow = after("0")[0];
+  const auto second_page = after(after("0")[0]);
+  after(second_page[0]);
+  caller.Ask("SREM b " + second_page[1]);
+  EXPECT_EQ(after(slow)[1], second_page[2]);
+}
+
+using OpenBugOfSets = SetScanTest;
+
+TEST_F(OpenBugOfSets, AScanThatTwiceLosesBothItsNodeAndItsNextMemberGetsAnError) {
+  std::string page = AskAnotherNode("0");
+  for (int turn = 0; turn < 2; ++turn) {
+    const std::string cursor = Words(page)[0];
+    caller.Ask("SREM b " + Words(AskAnotherNode(cursor))[1]);
+    page = AskAnotherNode(cursor);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(page, StartsWith("*2")), "ERR invalid cursor");
 }
 
 }  // namespace

@@ -19,30 +19,40 @@ class Cursors {
     size_t part = 0;  // For SCAN, which of the node's logs.
     Bytes from;
     bool is_second_try = false;  // The scan has started again by itself.
+
+    bool operator==(const Place&) const = default;
   };
+
+  static constexpr uint64_t kAnchors = 1ULL << 44;
 
   explicit Cursors(uint64_t seed, size_t byte_limit = 16 * kMiB)
       : byte_limit_(byte_limit), random_(seed) {}
 
   // A new cursor, never 0, that follows on from `previous`. The oldest go when the table is full.
-  uint64_t Save(Place place, uint64_t previous);
+  // The cursor carries `anchor`, which is below kAnchors, if it can.
+  uint64_t Save(Place place, uint64_t previous, std::optional<uint64_t> anchor = {});
   // Throws a Rejection if the cursor is unknown. A cursor may be used again until its successor has
   // been, so that a client can repeat a call whose reply it lost.
   Place Load(uint64_t cursor);
   // The same, but an unknown cursor gives nothing.
   std::optional<Place> Find(uint64_t cursor);
-  // Any node can tell that from the cursor.
-  static bool IsOfSecondTry(uint64_t cursor) { return (cursor & kSecondTry) != 0; }
+  [[noreturn]] static void RejectUnknown();
+
+  // Any node can tell these from the cursor.
+  static bool IsOfSecondTry(uint64_t cursor) { return cursor >= kLeast + kSecondTry; }
+  static std::optional<uint64_t> AnchorIn(uint64_t cursor);
 
  private:
-  // Cursors stay below 14 digits, which Lua prints in full, and above the size of any set.
-  static constexpr uint64_t kLeast = 1ULL << 44;
-  static constexpr uint64_t kSecondTry = 1ULL << 45;
+  // Cursors have at most 14 digits, which Lua prints in full, and are above the size of any set.
+  static constexpr uint64_t kLeast = kAnchors;
+  static constexpr uint64_t kAnchored = kAnchors;
+  static constexpr uint64_t kSecondTry = 2 * kAnchors;
 
   struct Saved {
     uint64_t cursor;
     uint64_t previous;
     Place place;
+    bool shared = false;  // Several scans were given it, so none may retire it.
     size_t bytes() const { return 192 + place.subject.size() + place.from.size(); }
   };
 

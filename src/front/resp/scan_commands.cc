@@ -7,7 +7,7 @@
 #include "core/base/slots.h"
 #include "front/resp/client.h"
 #include "front/resp/collection_calls.h"
-#include "log/collections/member_set.h"
+#include "front/resp/set_anchor.h"
 
 namespace harbor::resp {
 namespace {
@@ -97,7 +97,7 @@ bool MatchesCounted(Transaction& data, BytesView pattern, BytesView name) {
 
 // Members go in the order of their names, which no write or promotion can change.
 void ReplyMembers(const Call& call, MemberKind kind, const ScanOptions& options, uint64_t cursor,
-                  const Cursors::Place& place) {
+                  const Cursors::Place& place, const MemberSet* set = nullptr) {
   PageMeter meter(options.count);
   std::vector<Bytes> items;
   const auto visit = [&](BytesView name, BytesView value) {
@@ -111,10 +111,12 @@ void ReplyMembers(const Call& call, MemberKind kind, const ScanOptions& options,
   const std::optional<Bytes> next = call.data.ScanMemberPage(call.args[1], kind, place.from, visit);
   // A script may be run again, so the cursor that it was given must outlive those that follow.
   const bool was_given = call.last_cursor != nullptr && *call.last_cursor != cursor;
-  const uint64_t following = next
-                                 ? call.cursors.Save({place.subject, 0, *next, place.is_second_try},
-                                                     was_given ? 0 : cursor)
-                                 : 0;
+  uint64_t following = 0;
+  if (next) {
+    following =
+        call.cursors.Save({place.subject, 0, *next, place.is_second_try}, was_given ? 0 : cursor,
+                          set != nullptr ? AnchorOf(*set, call.args[1], *next) : std::nullopt);
+  }
   if (call.last_cursor != nullptr) *call.last_cursor = following;
   ReplyPage(call.reply, following, items);
 }
@@ -150,8 +152,8 @@ std::optional<std::vector<Bytes>> WholeSmallSet(Transaction& data, const MemberS
   return fits ? std::optional(std::move(items)) : std::nullopt;
 }
 
-// A cursor that this node does not know starts the scan again, but only once, or it might never
-// end.
+// If neither this node nor the cursor's anchor knows the place, the scan starts again. It does so
+// only once, or it might never end.
 void SScan(const Call& call) {
   const uint64_t cursor = CursorArg(call.args[2]);
   const auto set = Open<MemberSet>(call);
@@ -159,13 +161,16 @@ void SScan(const Call& call) {
   const ScanOptions options = ParseOptions(call.args.subspan(3), Type::kSet);
   if (const auto whole = WholeSmallSet(call.data, set, options.pattern))
     return ReplyPage(call.reply, 0, *whole);
-  Cursors::Place start = StartOf(Type::kSet, call.args[1]);
-  start.is_second_try = cursor != 0;
-  const std::optional<Cursors::Place> place =
-      Cursors::IsOfSecondTry(cursor) ? call.cursors.Load(cursor) : call.cursors.Find(cursor);
-  const bool goes_on = place && place->subject == start.subject;
-  ReplyMembers(call, MemberKind::kSetMember, options, goes_on ? cursor : 0,
-               goes_on ? *place : start);
+  Cursors::Place place = StartOf(Type::kSet, call.args[1]);
+  if (const auto known = call.cursors.Find(cursor); known && known->subject == place.subject) {
+    return ReplyMembers(call, MemberKind::kSetMember, options, cursor, *known, &set);
+  }
+  const std::optional<uint64_t> anchor = Cursors::AnchorIn(cursor);
+  const auto from = anchor ? MemberAtAnchor(set, call.args[1], *anchor) : std::nullopt;
+  if (!from && Cursors::IsOfSecondTry(cursor)) Cursors::RejectUnknown();
+  place.from = from.value_or("");
+  place.is_second_try = from ? Cursors::IsOfSecondTry(cursor) : cursor != 0;
+  ReplyMembers(call, MemberKind::kSetMember, options, 0, place, &set);
 }
 
 // A page of one log's keys. Strings and collections go forward together: one after the other would

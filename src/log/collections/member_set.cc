@@ -22,6 +22,13 @@ Bytes MemberSet::At(uint64_t place) const {
   return std::move(*member);
 }
 
+std::optional<uint64_t> MemberSet::PlaceOf(BytesView member) const {
+  const std::optional<Bytes> stored = Get(MemberKind::kSetMember, member);
+  if (!stored) return std::nullopt;
+  BytesView place = *stored;
+  return TakeVarint(place, size_ - 1, "a member's place");
+}
+
 bool MemberSet::Add(BytesView member) {
   if (Has(member)) return false;
   AddNew(member);
@@ -29,11 +36,9 @@ bool MemberSet::Add(BytesView member) {
 }
 
 bool MemberSet::Remove(BytesView member) {
-  const std::optional<Bytes> stored = Get(MemberKind::kSetMember, member);
-  if (!stored) return false;
-  BytesView place = *stored;
-  Vacate(member, TakeVarint(place, size_ - 1, "a member's place"));
-  return true;
+  const std::optional<uint64_t> place = PlaceOf(member);
+  if (place) Vacate(member, *place);
+  return place.has_value();
 }
 
 void MemberSet::AddNew(BytesView member) { Place(EffectKind::kPutSetMember, member, size_++); }

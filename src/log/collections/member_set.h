@@ -20,6 +20,7 @@ class MemberSet : public Collection {
   void Visit(const MemberVisitor& visit) const { Visit(size_, ScanOrder::kAscending, visit); }
   void Visit(uint64_t end, ScanOrder order, const MemberVisitor& visit) const;
   Bytes At(uint64_t place) const;
+  std::optional<uint64_t> PlaceOf(BytesView member) const;
 
   // These yield whether anything changed.
   bool Add(BytesView member);
