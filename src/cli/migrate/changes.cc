@@ -96,7 +96,9 @@ class LogTails {
   explicit LogTails(Source& source) : client_(source) {
     for (const load::SlotRange& log : source.router().logs()) {
       ends_.push_back({log.first, {"HARBOR.POSITION", load::KeyInSlot("import:", log.first)}});
+      eras_.push_back({log.first, {"HARBOR.ERA", load::KeyInSlot("import:", log.first)}});
     }
+    era_ = client_.Ask(eras_[0]).text;
     read_through_ = Ends();
     // Only an admin may read a log, and that should not be found out after the copy.
     ReadPage(0, [](const Bytes&) {});
@@ -110,10 +112,21 @@ class LogTails {
       while (read_through_[log] < ends[log] && ReadPage(log, note)) {
       }
     }
+    RequireSameEra();
     return 0;  // Harbor has no flush.
   }
 
  private:
+  // A log that has gone back can grow past its old end before the next poll, and a new connection
+  // is not told of that. The copy may also have keys from entries that no poll has read yet.
+  void RequireSameEra() {
+    for (const Reply& reply : client_.Ask(eras_)) {
+      if (reply.text != era_) {
+        Fail(Fault::kUnavailable, "the source has changed its role, or has dropped writes");
+      }
+    }
+  }
+
   std::vector<int64_t> Ends() {
     std::vector<int64_t> ends;
     for (const Reply& reply : client_.Ask(ends_)) {
@@ -141,6 +154,8 @@ class LogTails {
 
   SourceClient client_;
   std::vector<Question> ends_;
+  std::vector<Question> eras_;
+  Bytes era_;
   std::vector<int64_t> read_through_;
 };
 

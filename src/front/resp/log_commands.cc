@@ -1,6 +1,7 @@
 // Commands about logs and their peers: WAIT, WAITAOF and HARBOR.*.
 
 #include <algorithm>
+#include <charconv>
 
 #include "core/base/slots.h"
 #include "front/resp/log_page.h"
@@ -150,14 +151,28 @@ Task<> HarborWatermark(Client& client, Args args, Reply& reply) {
       slot, [&](Log log) { return ReplyWatermark(log, id, peer, wanted, deadline, reply); });
 }
 
+TermId TermArg(BytesView text) {
+  uint64_t term = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), term, 16);
+  if (error != std::errc() || end != text.end()) {
+    Reject("ERR AFTER takes 0, or the token that came with the last page");
+  }
+  return TermId{term};
+}
+
 Task<> HarborLog(Client& client, Args args, Reply& reply) {
+  std::optional<TermId> after;
+  if (args.size() > 5 && Is(args[args.size() - 2], "after")) {
+    after = TermArg(args.back());
+    args = args.first(args.size() - 2);
+  }
   if (args.size() > 5) RejectArity("harbor.log");
   const uint32_t logs = client.node.view().settings.logs;
   const uint64_t id = CountArg(args[1]);
   if (id >= logs) Reject("ERR no such log: this cluster has logs 0 to {}", logs - 1);
   const Position from = CountArg(args[2]);
   if (from == 0) Reject("ERR positions start at 1");
-  LogPage page{from, CountArg(args[3]), {}, client.node.options.max_reply_bytes};
+  LogPage page{from, CountArg(args[3]), {}, client.node.options.max_reply_bytes, after};
   if (args.size() == 5) {
     if (page.count != 1) Reject("ERR the count must be 1 if effects are skipped");
     page.skip = CountArg(args[4]);
@@ -188,7 +203,7 @@ Commands LogCommands() {
                         HarborWatermark, kOneKey)),
       // The log holds values that have since been deleted.
       {.name = "harbor.log",
-       .usage = "log from count [skip]",
+       .usage = "log from count [skip] [AFTER token]",
        .arity = -4,
        .access = kAdmin,
        .alone = HarborLog,

@@ -181,7 +181,9 @@ Task<> ReplyLogPage(std::shared_ptr<ServedLog> log, LogPage page, ListedTerms& l
   // A former owner must not pass its own end off as the log's.
   const Position last = co_await log->ConfirmLast();
   const Position previous = page.skip > 0U ? from : from - 1;
-  if (listed.MayDiffer(previous, log->TermAt(previous))) {
+  const TermId term = log->TermAt(previous);
+  if (page.after ? page.after != TermId{} && page.after != term
+                 : listed.MayDiffer(previous, term)) {
     Reject("ERR the log has gone back, and no longer has the entry that was read at {}", previous);
   }
   std::vector<std::shared_ptr<const Run>> runs;
@@ -207,6 +209,10 @@ Task<> ReplyLogPage(std::shared_ptr<ServedLog> log, LogPage page, ListedTerms& l
   }
   const std::vector<size_t> counts = WhatFits(page, entries);
   NoteListed(*log, from, from + counts.size(), listed);
+  if (page.after) {
+    reply.Array(2);
+    reply.Bulk(fmt::format("{:x}", Raw(log->TermAt(from + counts.size() - 1))));
+  }
   ReplyEntries(page, entries, counts, reply);
 }
 

@@ -13,6 +13,8 @@ struct LogPage {
   uint64_t count;
   std::optional<uint64_t> skip;  // If set, one entry's effects after so many.
   size_t most_bytes;
+  // If set, the term that the reader's last page ended with, or 0. The reply has this page's.
+  std::optional<TermId> after;
 };
 
 // The terms of the entries of a log that a connection was last given at each position.

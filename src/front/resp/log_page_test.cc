@@ -43,6 +43,24 @@ class LogPageTest : public SessionTest {
   size_t next_key_ = 0;
 };
 
+TEST_F(LogPageTest, ATokenStopsAReaderAtAForkOnAnyConnection) {
+  auto& terms = router.store(0).terms;
+  Write(1);
+  Write(2);
+  terms = {{1, TermId{0xa1}}, {2, TermId{0xb2}}};
+  EXPECT_THAT(Read("1 1 AFTER 0"), StartsWith("*2 $2 a1 *1 *3 :1 "));
+  EXPECT_THAT(Read("2 9 AFTER a1"), StartsWith("*2 $2 b2 *1 *3 :2 "));
+  EXPECT_THAT(Read("2 1 1 AFTER b2"), StartsWith("*2 $2 b2 *1 *3 :2 "));
+  EXPECT_EQ(Read("3 9 AFTER b2"), "*2 $2 b2 *0");
+  EXPECT_EQ(Read("3 9 AFTER 0"), "*2 $2 b2 *0");
+  terms[2] = TermId{0xc3};
+  for (const char* page : {"3 9 AFTER b2", "2 1 1 AFTER b2", "4 9 AFTER c3"}) {
+    EXPECT_THAT(Read(page), StartsWith("-ERR the log has gone back")) << page;
+  }
+  EXPECT_THAT(Read("2 9 AFTER a1"), StartsWith("*2 $2 c3 *1 "));
+  EXPECT_THAT(Read("2 9 AFTER x"), StartsWith("-ERR AFTER takes"));
+}
+
 TEST_F(LogPageTest, EndsBeforeTheEntryThatWouldPassTheLimit) {
   const std::vector<std::vector<std::string>> entries = {Write(20), Write(20), Write(200)};
   EXPECT_EQ(KeysIn(Read("1 10")), entries[0]);
