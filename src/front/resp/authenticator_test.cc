@@ -35,12 +35,29 @@ TEST_F(AuthenticatorTest, APasswordWithZerosAddedIsWrong) {
   EXPECT_FALSE(Admits(Begin(clients, "pay", BytesView("new\0\0", 5))));
 }
 
-TEST(OpenBugOfPasswords, TheDigestOfALongOneLogsIn) {
-  const std::vector<uint8_t> password(80, 'p');
+Bytes DigestOf(BytesView password) {
   Bytes digest(SHA256_DIGEST_LENGTH, '\0');
-  SHA256(password.data(), password.size(), reinterpret_cast<uint8_t*>(digest.data()));
-  const std::string hash = HashPassword(Bytes(password.begin(), password.end()));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(PasswordMatches(digest, hash)), "digest");
+  SHA256(reinterpret_cast<const uint8_t*>(password.data()), password.size(),
+         reinterpret_cast<uint8_t*>(digest.data()));
+  return digest;
+}
+
+TEST(Passwords, TheDigestOfALongOneIsWrong) {
+  for (const size_t size : {64, 65}) {
+    const Bytes password(size, 'p');
+    const std::string hash = HashPassword(password);
+    EXPECT_TRUE(PasswordMatches(password, hash));
+    EXPECT_FALSE(PasswordMatches(DigestOf(password), hash));
+  }
+}
+
+TEST(OpenBugOfPasswords, TheDigestOfALongOneMatchesTheHashOfAnEarlierRelease) {
+  const Bytes password(80, 'p');
+  const std::string hash =
+      "pbkdf2-sha256:1:00000000000000000000000000000000:"
+      "6d6c551af194f1058818975011815d3bb0920530e4e969ecdf813f59a3a1a444";
+  ASSERT_TRUE(PasswordMatches(password, hash));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(PasswordMatches(DigestOf(password), hash)), "DigestOf");
 }
 
 TEST_F(AuthenticatorTest, AWrongPasswordThatIsTriedAgainWaitsForNoHash) {

@@ -16,6 +16,11 @@ namespace {
 constexpr int kRounds = 100'000;
 constexpr size_t kSaltBytes = 16;
 constexpr size_t kDigestBytes = 32;
+// HMAC replaces a longer key by its digest, so both would have one hash. The salt of such a
+// password ends with a mark, which rules the digest out, and which earlier releases take as any
+// salt.
+constexpr size_t kHmacKeyBytes = 64;
+constexpr BytesView kLongMark = "long";
 
 struct StoredHash {
   int rounds;
@@ -53,6 +58,8 @@ const User* FindUser(const std::vector<User>& users, std::string_view name) {
 std::string HashPassword(std::string_view password) {
   Bytes salt(kSaltBytes, '\0');
   HARBOR_CHECK(RAND_bytes(Unsigned(salt), salt.size()) == 1);
+  if (password.size() > kHmacKeyBytes)
+    salt.replace(kSaltBytes - kLongMark.size(), kLongMark.size(), kLongMark);
   return fmt::format("pbkdf2-sha256:{}:{}:{}", kRounds, boost::algorithm::hex_lower(salt),
                      boost::algorithm::hex_lower(Derive(password, salt, kRounds)));
 }
@@ -62,6 +69,7 @@ void CheckPasswordHash(std::string_view hash) { Parse(hash); }
 bool PasswordMatches(std::string_view password, std::string_view hash) {
   const StoredHash stored = Parse(hash);
   const Bytes digest = Derive(password, stored.salt, stored.rounds);
+  if (stored.salt.ends_with(kLongMark) && password.size() <= kHmacKeyBytes) return false;
   // HMAC pads its key with zeros, so those would give the same hash. No password has any.
   return CRYPTO_memcmp(digest.data(), stored.digest.data(), kDigestBytes) == 0 &&
          !password.ends_with('\0');
