@@ -58,12 +58,20 @@ def test_an_export_asks_about_sizes_on_which_servers_disagree(filled, servers, t
     client.call("DEL", "odd")
 
 
-@pytest.mark.xfail(strict=True, raises=ReplyError,
-                   reason="journal/bugs/dump-of-a-stream-harms-newer-servers.md")
-def test_a_newer_server_reads_a_dump_of_a_size_on_which_servers_disagree(filled, servers):
-    dump = filled.client("primary").pipeline(
-        [("XADD", "odd", 1, "f", "x" * 16_378, "g", 1), ("DUMP", "odd"), ("DEL", "odd")])[1]
-    call(servers.start("valkey", "--sanitize-dump-payload", "yes"), "RESTORE", "odd", 0, dump)
+@pytest.mark.parametrize("size", [16_378, 2_097_146])
+def test_only_harbor_restores_a_dump_of_a_size_on_which_servers_disagree(filled, servers, size):
+    client, newer = filled.client("primary"), servers.start("valkey")
+
+    def dump_with(value):
+        return client.pipeline(
+            [("XADD", "odd", 1, "f", value, "g", 1), ("DUMP", "odd"), ("DEL", "odd")])[1]
+
+    disputed = dump_with("x" * size)
+    with pytest.raises(ReplyError, match="version"):
+        call(newer, "RESTORE", "odd", 0, disputed)
+    assert call(newer, "RESTORE", "odd", 0, dump_with("x" * (size + 1))) == "OK"
+    assert client.pipeline([("RESTORE", "odd", 0, disputed), ("XRANGE", "odd", "-", "+"), (
+        "DEL", "odd")])[1] == [[b"1-0", [b"f", b"x" * size, b"g", b"1"]]]
 
 
 def test_a_group_that_has_read_more_than_was_added_is_loaded_with_that_count(filled, servers):

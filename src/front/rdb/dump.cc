@@ -13,6 +13,8 @@ using enum MemberKind;
 
 // As many as one request can set. Each takes memory until its entry is applied.
 constexpr size_t kMostItems = 512 * kKiB;
+// A version that other servers refuse, for a dump that some would restore and then crash on.
+constexpr uint16_t kOnlyForHarbor = UINT16_MAX;
 
 // No count is trusted: every turn of a loop takes bytes from the input.
 class BodyParser {
@@ -124,7 +126,7 @@ std::optional<Bytes> Dump(Transaction& data, BytesView key,
     writer.Append(dump, part);
     if (part.last) {
       if (!part.first) std::ranges::copy(writer.FinalCount(), dump.begin() + 1);
-      AppendLittle(dump, kRdbNumber);
+      AppendLittle(dump, writer.is_disputed() ? kOnlyForHarbor : kRdbNumber);
       AppendLittle(dump, Checksum(dump));
     }
     if (dump.size() > kMaxValueBytes) {

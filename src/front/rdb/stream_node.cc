@@ -65,12 +65,14 @@ class Listpack {
   }
 
   size_t count() const { return count_; }
+  bool is_disputed() const { return is_disputed_; }
 
  private:
   void EndItem(size_t start) {
     const size_t size = items_.size() - start;
     const size_t bytes = BytesOfSize(size, form_);
-    if (form_ == ListpackForm::kEither && bytes != BytesOfSize(size, ListpackForm::kOld)) {
+    is_disputed_ |= BytesOfSize(size, ListpackForm::kNew) != BytesOfSize(size, ListpackForm::kOld);
+    if (form_ == ListpackForm::kEither && is_disputed_) {
       Fail(Fault::kRefused,
            "a message has a string of a size that servers store in two ways; give --listpacks old "
            "for Redis 7.0 or Valkey 9.0, or --listpacks new for Redis 8.8 or Valkey 9.1");
@@ -84,6 +86,7 @@ class Listpack {
   const ListpackForm form_;
   Bytes items_;
   size_t count_ = 0;
+  bool is_disputed_ = false;
 };
 
 uint64_t TakeListedNumber(BytesView& in) {
@@ -116,7 +119,7 @@ std::vector<BytesView> FieldsOf(std::span<const BytesView> words) {
 
 }  // namespace
 
-void AppendNode(Bytes& out, std::span<const KeyItem>& messages, ListpackForm form) {
+bool AppendNode(Bytes& out, std::span<const KeyItem>& messages, ListpackForm form) {
   size_t count = 0;
   for (size_t bytes = 0; count < std::min(messages.size(), kNodeMessages) && bytes < kNodeBytes;) {
     bytes += messages[count++].value.size();
@@ -148,6 +151,7 @@ void AppendNode(Bytes& out, std::span<const KeyItem>& messages, ListpackForm for
   AppendString(out, first.Encode());
   pack.AppendTo(out);
   messages = messages.subspan(count);
+  return pack.is_disputed();
 }
 
 void TakeNode(BytesView& in, const std::function<void(KeyItem)>& add) {

@@ -17,8 +17,9 @@ namespace harbor::rdb {
 // kind reads the other's. Redis 7.0 and Valkey 9.0 have the old form, and 8.8 and 9.1 the new.
 enum class ListpackForm : uint8_t { kEither, kOld, kNew };
 
-// Takes the messages of one node off the front. With kEither, throws kRefused for such a string.
-void AppendNode(Bytes& out, std::span<const KeyItem>& messages, ListpackForm form);
+// Takes the messages of one node off the front. Yields whether it has such a string, or with
+// kEither throws kRefused.
+bool AppendNode(Bytes& out, std::span<const KeyItem>& messages, ListpackForm form);
 void TakeNode(BytesView& in, const std::function<void(KeyItem)>& add);
 
 }  // namespace harbor::rdb

@@ -32,7 +32,11 @@ void ValueWriter::Append(Bytes& out, const KeyPart& part) {
   }
   if (is_stream && part.first && !elements.empty()) first_id_ = MessageId::Decode(elements[0].name);
   for (; !elements.empty(); ++count_) {
-    is_stream ? AppendNode(out, elements, form_) : AppendElement(out, elements);
+    if (is_stream) {
+      is_disputed_ |= AppendNode(out, elements, form_);
+    } else {
+      AppendElement(out, elements);
+    }
   }
   if (is_stream && part.last) AppendStreamState(out, part);
   if (!part.first) return;

@@ -15,6 +15,8 @@ class ValueWriter {
   // A collection begins with a count. If it had several parts, these bytes must be written over the
   // value's first ones after the last part.
   Bytes FinalCount() const { return WideNumber(count_); }
+  // Only servers with its ListpackForm can read what it has written.
+  bool is_disputed() const { return is_disputed_; }
 
  private:
   struct Consumer {
@@ -32,6 +34,7 @@ class ValueWriter {
 
   const ListpackForm form_;
   uint64_t count_ = 0;  // Of elements, or of a stream's nodes.
+  bool is_disputed_ = false;
   MessageId first_id_;
   std::map<Bytes, Group> groups_;
 };
