@@ -39,7 +39,13 @@ void Client::Unwatch() {
 }
 
 void Client::LoseWatchesOfMovedLogs() {
-  watched_slots.LoseWhere([this](uint16_t slot) { return !node.Owns(node.LogOf(slot)); });
+  watched_slots.LoseWhere([this](uint16_t slot) { return !node.RouteOf(node.LogOf(slot)).here; });
+}
+
+// Libraries also close their connections to a node that has left the slot map.
+void Client::Depart() {
+  LoseWatchesOfMovedLogs();
+  watched_slots.Forget();
 }
 
 uint64_t Client::Sender() const {

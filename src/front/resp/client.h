@@ -78,6 +78,8 @@ struct Client {
   void Reset();
   void Unwatch();
   void LoseWatchesOfMovedLogs();
+  // It has ended the connection by choice.
+  void Depart();
   // A hash of its user and host, which is all that a program's connections are known to share.
   uint64_t Sender() const;
   // A branch has no peer, and an application must run there unchanged. So its commit is enough.

@@ -62,7 +62,7 @@ Session::Session(Node& node, std::string address, std::function<void()> wake,
 Session::~Session() {
   if (HasAnsweredAll() && (input_ended_ || client_.quitting))
     client_.watched_slots.NoteRepliesRead();
-  if (client_.quitting && !client_.outdated) client_.Unwatch();
+  if (client_.quitting && !client_.outdated) client_.Depart();
   client_.watched_slots.LoseAll();
   node_.clients.erase(client_.id);
   node_.backlog_bytes -= request_bytes_;
@@ -75,8 +75,7 @@ bool Session::HasAnsweredAll() const {
 // Programs often end without UNWATCH. A library that hangs up on a request will send it again.
 void Session::NoteHangUp() {
   if (HasAnsweredAll() && out_of_input_ && !parser_.within_request() && !client_.multi) {
-    client_.watched_slots.NoteRepliesRead();
-    client_.Unwatch();
+    client_.Depart();
   }
   client_.watched_slots.LoseAll();
 }

@@ -15,6 +15,11 @@ class WatchedSlots {
   // The same by EXEC, which a library sends again if the reply does not reach it.
   void EndByExec();
   void NoteRepliesRead() { executed_.clear(); }
+  // Those that are lost by now stay so.
+  void Forget() {
+    watched_.clear();
+    executed_.clear();
+  }
 
   void LoseWhere(const std::function<bool(uint16_t slot)>& has_moved);
   // The connection has broken.

@@ -1,0 +1,106 @@
+// SCAN fails if a log has left since the scan began on another node.
+
+#include <gtest/gtest-spi.h>
+
+#include "testkit/fakes/session_fixture.h"
+
+namespace harbor::resp {
+namespace {
+
+using testing::StartsWith;
+
+class BegunScansTest : public SessionTest {
+ protected:
+  BegunScansTest() {
+    router.Close(1);
+    router.SetOwner(1, "there");
+    other.emplace(router, options);
+    node().begun_scans.Connect([this](NodeId) { return AskOther(); });
+    world.RunFor(1s);
+  }
+
+  Task<ScanHistory> AskOther() {
+    if (failure) Fail(*failure, "no answer");
+    co_return other->begun_scans.History();
+  }
+
+  void ScanThere(const std::string& scan = "SCAN 0") {
+    ASSERT_THAT(Caller(world, *other).Ask(scan), StartsWith("*2"));
+  }
+
+  bool IsRefusedHere(const std::string& scan = "SCAN 0") {
+    return Connect().Ask(scan).starts_with("-ERR logs are moving");
+  }
+
+  void SwapLogs() {
+    router.Close(0);
+    router.SetOwner(0, "there");
+    router.Open(1);
+    world.RunFor(1min);
+  }
+
+  std::optional<Node> other;
+  std::optional<Fault> failure;
+};
+
+TEST_F(BegunScansTest, BothOfTwoScansOnAConnectionHearOfAMove) {
+  Caller& shared = Connect();
+  ScanThere();
+  ScanThere();
+  SwapLogs();
+  EXPECT_THAT(shared.Ask("SCAN 0"), StartsWith("-ERR logs are moving"));
+  EXPECT_THAT(shared.Ask("SCAN 0"), StartsWith("-ERR logs are moving"));
+  EXPECT_THAT(shared.Ask("SCAN 0"), StartsWith("*2"));
+}
+
+TEST_F(BegunScansTest, OnlyTheOvertakenScanFailsThoughItsConnectionIsNew) {
+  ScanThere("SCAN 0 MATCH a*");
+  SwapLogs();
+  EXPECT_FALSE(IsRefusedHere());
+  EXPECT_TRUE(IsRefusedHere("SCAN 0 MATCH a*"));
+  ScanThere("SCAN 0 MATCH a*");
+  EXPECT_FALSE(IsRefusedHere("SCAN 0 MATCH a*"));
+}
+
+TEST_F(BegunScansTest, ScansThatEndedBeforeTheMoveCauseNoErrorInEitherOrder) {
+  for (int i = 0; i < 3; ++i) {
+    ScanThere();
+    ASSERT_FALSE(IsRefusedHere());
+    ASSERT_FALSE(IsRefusedHere("SCAN 0 COUNT 5"));
+    ScanThere("SCAN 0 COUNT 5");
+  }
+  SwapLogs();
+  ScanThere();
+  EXPECT_FALSE(IsRefusedHere());
+  EXPECT_FALSE(IsRefusedHere("SCAN 0 COUNT 5"));
+}
+
+TEST_F(BegunScansTest, AScanOfOneHashTagFollowsItsLog) {
+  ScanThere("SCAN 0 MATCH {a}*");
+  SwapLogs();
+  EXPECT_FALSE(IsRefusedHere("SCAN 0 MATCH {a}*"));
+}
+
+TEST_F(BegunScansTest, SilenceIsNoAllClearButAnEarlierReleaseStopsNoScan) {
+  SwapLogs();
+  failure = Fault::kTimeout;
+  EXPECT_TRUE(IsRefusedHere());
+  failure = Fault::kUnavailable;
+  EXPECT_FALSE(IsRefusedHere());
+}
+
+using OpenBugOfScans = BegunScansTest;
+
+TEST_F(OpenBugOfScans, OneThatStartsAgainTakesTheErrorOfAnotherThatIsAlike) {
+  ScanThere();
+  ScanThere();
+  SwapLogs();
+  for (int tries = 0; tries < 10 && IsRefusedHere(); ++tries) {
+    ScanThere();
+  }
+  const bool second_is_refused = IsRefusedHere();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(second_is_refused), "second_is_refused");
+}
+
+}  // namespace
+}  // namespace harbor::resp

@@ -1,0 +1,105 @@
+// A transaction does not run unchecked because its watch was lost on the way.
+
+#include "testkit/fakes/session_fixture.h"
+
+namespace harbor::resp {
+namespace {
+
+class LostWatchesTest : public SessionTest {
+ protected:
+  bool IsRefused(Node& at, const std::string& transaction = "MULTI;INCR b;EXEC") {
+    return Caller(world, at).Ask(transaction).find("-EXECABORT a WATCH") != std::string::npos;
+  }
+
+  Task<Empty> TellHeir(std::vector<LostWatch> watches) {
+    if (!heir_answers) Fail(Fault::kTimeout, "no answer");
+    for (const LostWatch& watch : watches) {
+      heir.jobs->lost_watches.Note(watch);
+    }
+    co_return {};
+  }
+
+  void MoveToHeir() {
+    node().watch_relay.Connect([this](NodeId, const auto& watches) { return TellHeir(watches); });
+    router.Close(0);
+    router.SetOwner(0, "there");
+    world.RunFor(1ms);
+  }
+
+  std::optional<Caller> watcher{std::in_place, world, node()};
+  FakeRouter heirs_logs;
+  Node heir{heirs_logs, options};
+  bool heir_answers = true;
+};
+
+TEST_F(LostWatchesTest, ABrokenConnectionStopsOneUnwatchedWriteOnItsSlot) {
+  watcher->Ask("WATCH b;GET b");
+  watcher.reset();
+  EXPECT_FALSE(IsRefused(node(), "MULTI;INCR a;EXEC;MULTI;GET b;EXEC"));
+  EXPECT_EQ(Connect().Ask("WATCH b;MULTI;INCR b;EXEC"), "+OK +OK +QUEUED *1 :1");
+  EXPECT_TRUE(IsRefused(node()));
+  EXPECT_EQ(Connect().Ask("MULTI;INCR b;EXEC"), "+OK +QUEUED *1 :2");
+}
+
+TEST_F(LostWatchesTest, AnExecThatIsSentAgainDoesNotRunUnchecked) {
+  watcher->Ask("WATCH b");
+  router.log(0).manual = true;
+  watcher->Ask("MULTI;INCR b;EXEC");
+  router.log(0).CommitAndLoseReply();
+  router.Close(0);
+  router.Open(0);
+  world.RunFor(1ms);
+  ASSERT_TRUE(watcher->session().finished());
+  watcher.reset();
+  EXPECT_TRUE(IsRefused(node()));
+  EXPECT_EQ(Connect().Ask("GET b"), "$1 1");
+}
+
+TEST_F(LostWatchesTest, AClientThatHangsUpOnARequestLosesItsWatch) {
+  watcher->Ask("WATCH b");
+  watcher->SetReading(false);
+  watcher->Send("GET b");
+  watcher->session().NoteHangUp();
+  EXPECT_TRUE(IsRefused(node()));
+}
+
+TEST_F(LostWatchesTest, AWatchThatItsClientEndedStopsNothing) {
+  for (const std::string end : {"UNWATCH", "MULTI;DISCARD", "RESET", "QUIT"}) {
+    Caller(world, node()).Ask("WATCH b;" + end);
+    EXPECT_FALSE(IsRefused(node())) << end;
+  }
+  for (const char* last : {"WATCH b", "WATCH b;MULTI;INCR b;EXEC"}) {
+    watcher.emplace(world, node()).Ask(last);
+    watcher->session().NoteHangUp();
+    watcher.reset();
+    EXPECT_FALSE(IsRefused(node())) << last;
+  }
+}
+
+TEST_F(LostWatchesTest, ItIsForgottenInTime) {
+  Caller(world, node()).Ask("WATCH b");
+  world.RunFor(LostWatches::kLifetime + 1s);
+  EXPECT_FALSE(IsRefused(node()));
+}
+
+TEST_F(LostWatchesTest, ItFollowsItsLogThoughTheFirstCallsFail) {
+  watcher->Ask("WATCH b");
+  heir_answers = false;
+  MoveToHeir();
+  watcher->session().NoteHangUp();
+  heir_answers = true;
+  world.RunFor(1s);
+  EXPECT_TRUE(IsRefused(heir));
+  world.RunFor(1s);
+  EXPECT_FALSE(IsRefused(heir));
+}
+
+TEST_F(LostWatchesTest, TheHeirHearsIfTheTransactionStayedWithItsWatch) {
+  watcher->Ask("WATCH b");
+  MoveToHeir();
+  ASSERT_EQ(watcher->Ask("MULTI;INCR b;EXEC"), "+OK +QUEUED *-1");
+  EXPECT_FALSE(IsRefused(heir));
+}
+
+}  // namespace
+}  // namespace harbor::resp

@@ -1,0 +1,117 @@
+"""Watches, scans and imports that a log moves or goes back under give no wrong answer."""
+
+import json
+import signal
+import subprocess
+from contextlib import suppress
+
+import pytest
+
+from harness import ROOT, Connection, ReplyError, slot_of, wait_until
+from harness.imports import follow
+from harness.sources import assert_same, call, contents_of_harbor
+
+
+@pytest.fixture
+def site(init_site):
+    site = init_site("east", "--role", "primary", "--nodes", 4, "--code", "3x", "--logs", 8)
+    site.start_all()
+    wait_until(lambda: is_balanced(site), "a balance")
+    return site
+
+
+def owners(site):
+    return [log["owner"] for log in site.status()["logs"]]
+
+
+def is_balanced(site):
+    return sorted(map(str, owners(site))) == sorted(2 * list(nodes(site)))
+
+
+def nodes(site):
+    return {node["name"]: node["client"] for node in site.processes("node")}
+
+
+def close_connections(address):
+    call(address, "CLIENT", "KILL", "USER", "default")
+
+
+def stop(site, name):
+    site.running[name].terminate()
+    site.running.pop(name).wait()
+
+
+FAULTS = {"drain": lambda site, name: site.run("nodes", "drain", name),
+          "stop": stop,
+          "cut": lambda site, name: close_connections(nodes(site)[name]),
+          "kill": lambda site, name: site.kill(name)}
+
+
+@pytest.mark.parametrize("fault", ["drain", "stop", "cut", pytest.param(
+    "kill", marks=pytest.mark.xfail(
+        strict=True, reason="journal/bugs/library-sends-a-watched-transaction-elsewhere.md"))])
+def test_ioredis_overdraws_no_account_whose_watch_it_has_left_behind(site, fault):
+    owner = owners(site)[slot_of("account") * 8 // 16384]
+    bystander = next(address for name, address in nodes(site).items() if name != owner)
+    program = ["timeout", "120", "node", ROOT / "tests/processes/clients/io_redis_watch.js"]
+    with subprocess.Popen([*program, bystander], bufsize=1, text=True,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as ioredis:
+        def step(name):
+            print(name, "account", file=ioredis.stdin)
+            return json.loads(ioredis.stdout.readline())
+
+        site.client().call("SET", "account", 100)
+        assert [step("watch"), step("read")] == ["OK", "100"]
+        FAULTS[fault](site, owner)
+        site.wait_serving()
+        client = site.client()
+        client.call("SET", "account", 0)
+        step("refresh")
+        step("debit")
+        assert client.call("GET", "account") == b"0"
+        client.call("SET", "account", 100)
+        wait_until(lambda: [step("watch"), step("read"), step("debit")][2] == [[None, 0]])
+
+
+def test_a_scan_that_a_move_overtook_fails_on_a_new_connection(site):
+    def scan(name, count):
+        with suppress(ReplyError), Connection(nodes(site)[name]) as connection:
+            return connection.call("SCAN", 0, "COUNT", count)
+
+    def await_scans():
+        wait_until(lambda: all([scan(name, 1) for name in set(owners(site))]), "the moves' end")
+
+    returning, *others = nodes(site)
+    stop(site, returning)
+    await_scans()
+    first, _, loser = sorted(others, key=owners(site).count)
+    wait_until(lambda: scan(first, 1000))
+    site.start(site.processes("node")[0])
+    wait_until(lambda: is_balanced(site), "a balance")
+    await_scans()
+    assert scan(loser, 1000) is None
+    wait_until(lambda: scan(loser, 1000))
+
+
+def test_an_import_notices_that_its_source_has_dropped_a_write(start_pair, target):
+    pair = start_pair(primary=3, dr=14, logs=1, link_rtt_ms=2)
+    pair.link("--cut")
+    pair.client("primary").call("SET", "dropped", 1)
+    follow(target, pair.processes("primary", "node")[0]["client"])
+    target.running.send_signal(signal.SIGSTOP)
+    _, last = pair.client("primary").call("HARBOR.POSITION", "dropped")
+
+    pair.run("dr", "promote", "--yes")
+    pair.client("dr").pipeline([("SET", "kept", 1)] * (last + 100))
+    pair.link("--heal")
+    pair.run("primary", "rejoin", "--from", "dr", "--export", pair.dir / "lost.jsonl")
+    pair.wait_mirrored("dr", "primary")
+    pair.run("dr", "switchover", "--to", "primary")
+    for node in pair.processes("primary", "node"):
+        close_connections(node["client"])
+    target.running.send_signal(signal.SIGCONT)
+    wait_until(lambda: target.client.call("EXISTS", "kept"), "the import to go on")
+    assert "Scanning again" in target.log.read_text()
+    target.wait_for("Following", times=2)
+    target.end(signal.SIGINT)
+    assert_same(contents_of_harbor(target.client), contents_of_harbor(pair.client("primary")))
