@@ -1,17 +1,31 @@
-# A library can send a watched transaction where nothing is watched (no fix exists)
+# A library can send a watched transaction where nothing is watched (narrowed)
 
 **Found by** a model testing the clients.
 
 **Showed** ioredis watched and read a balance, learned on another connection that the log had moved, and sent the transaction to the new owner. It
-ran, and overdrew the account.
+ran, and overdrew the account. It did the same after its connection had been closed.
 
-**Cause** A watch belongs to a connection, as in Redis. The new owner gets the same bytes as for a transaction that watches nothing.
+**Cause** A watch belongs to a connection, as in Redis. ioredis's cluster client keeps no note of watches. It routes each transaction by its newest map, closes its connection to a node that the map no longer has, and sends a transaction again if its connection closes.
 
-**Fix** None can exist in the server, short of refusing unwatched transactions. A script needs no watch, and the manual says to use one with such
-libraries.
+**Fix** A watch is *lost* when its log leaves the node, or when its connection breaks before the reply to its `EXEC` is known to be out. The node passes it on to the log's owner.
+For a minute, each lost watch fails one transaction that watches nothing, writes in its slot, and has its user and host. It is withdrawn if the client ends it on the old connection.
+The answer is an error and not nil, since a program that watched nothing would take nil for success.
 
-**Test** `OpenBug.ATransactionRunsUncheckedOnAnotherConnectionThanItsWatch` is expected to fail. It cannot pass, since a correct client sends the same requests.
+**Test** `LostWatchesTest.*`, and `test_ioredis_overdraws_no_account_whose_watch_it_has_left_behind`. On 0.4.0 its drain, clean stop and cut each overdraw.
 
-**Wrong guesses** None.
+**Wrong guesses** That a client which closes an idle connection has given up its watches. After a drain ioredis does just that, and then sends the transaction.
 
-**Cost** None.
+**Cost** After a move or a broken connection, another transaction of that user and host on that slot can get the error in its place. It changes nothing.
+
+## What is left
+
+**No fix exists where a correct client sends the same bytes.** Redis runs a transaction that watches nothing, so Harbor must too.
+
+- A proxy closes an idle connection cleanly, and the transaction comes on a new one. A program that exits without `UNWATCH`, followed by one that watches nothing, looks the same.
+- The first connection still seems open. Two programs on one host look the same. `OpenBug.ATransactionRunsUncheckedOnAnotherConnectionThanItsWatch` is expected to fail.
+- Two callers share a connection, and the first one's `EXEC` ends the second's watch. One caller with two `WATCH`es and two transactions looks the same.
+- Another unwatched transaction takes the error. To fail them all would stop a correct client for as long as the late one might still come.
+
+**Not built.** The new owner hears nothing if the old one has died or is cut off, or is at the other site, and it may hear too late on a slow network. The test's `kill` case is expected to fail.
+For a death, each `WATCH` and each end of one would have to be an entry of the log, and for a promotion `WATCH` would have to wait for the standby.
+A guess from habit, which fails the unwatched transactions of a host that has always watched, would stop programs that mix both kinds.

@@ -1,19 +1,33 @@
-# Only one of two scans on a connection hears of a move (no fix exists)
+# A scan does not hear of a move between two of its nodes (narrowed)
 
 **Found by** a model testing the clients.
 
 **Showed** Two scans shared one connection to each node, and a log moved to a node that both had finished. The first got the error. The second ended
-cleanly with 321 of 400 keys.
+cleanly with 321 of 400 keys. So does a single scan that opens each connection only when it gets to that node.
 
-**Cause** A node fails one `SCAN` on each connection that is older than a move. The second scan's `SCAN 0` is the same bytes, on the same connection,
-as the first scan starting again.
+**Cause** A node failed one `SCAN` on each connection that was older than a move. It knew nothing of the scans that had begun on other nodes.
 
-**Fix** None can exist in the server, short of refusing `SCAN` on that connection for good. Closing it does not help, since libraries connect again
-and keep their old map. `HARBOR.SCAN` carries its place in its cursor, and misses nothing. Redis Cluster gives no error in either case, and nor did
-0.2.0.
+**Fix** Each node remembers its last 4,096 `SCAN 0`s, by user, host and options. At the first `SCAN 0` after it has lost a log, it asks the other owners for theirs.
+Each start that another node saw before the move, and that this node has not seen, fails one such `SCAN 0` here. It also fails while an owner does not answer.
 
-**Test** `OpenBug.TheSecondOfTwoScansOnAConnectionHearsOfNoMove` is expected to fail. It cannot pass, since a correct client sends the same requests.
+**Test** `BegunScansTest.*`, and `test_a_scan_that_a_move_overtook_fails_on_a_new_connection`, which fails on 0.4.0.
 
-**Wrong guesses** None.
+**Cost** One call to each owner after a move. A scan that was given up before it reached this node causes one needless error within an hour of a move, and at most four if many were alike.
 
-**Cost** None.
+## What is left
+
+1. One of several alike scans from a host takes another's error. `OpenBugOfScans.OneThatStartsAgainTakesTheErrorOfAnotherThatIsAlike` is expected to fail.
+2. The slot map was already outdated when the scan began, and lacks a node. An old connection gets one error, and a new one none.
+3. A node has forgotten: it restarted during the scan, has seen 4,096 starts since, or the move is over an hour old. Storing the starts would narrow this. It was not built.
+
+**No complete fix exists for 1 and 2** that keeps three things: a node has one address, a scan of a quiet cluster returns each key once, and a client that starts again gets through in the end.
+
+Let a log go from A to B. Client X has finished B before that, or has a map without B, and has yet to begin on A. Client Y has the same user, host and options, reads the new map, and scans until it gets through.
+Y's last `SCAN 0` on A is answered without an error, and without that log's keys, which B returns. Now let X's `SCAN 0` arrive in its place, on the same pooled connection or on a new one, while Y's is delayed.
+Every node has then received the same bytes as before, so X gets the same answer, and misses the log.
+
+**Designs that were weighed and not built**
+
+- A node also returns the keys of every log that it ever had. That misses nothing, but after a few rolling restarts each key comes once for each node.
+- A node takes a new port whenever it loses a log, and the old port refuses `SCAN`. Firewalls and files name one port.
+- Every first `SCAN` of a host fails after a move. A nightly job would fail after each restart of a node.

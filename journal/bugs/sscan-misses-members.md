@@ -12,4 +12,10 @@
 
 **Cost** A scan repeats members after its log has moved, and passes over removed members until they are compacted.
 
-**What the fix broke** A scan whose pages went to both sites in turn started again for ever, as a model showed. It now starts again once, and then gets an error. That is open, since 0.4.0's cursor worked on any node: `OpenBugOfSets.AScanThatChangesNodesTwiceGetsAnError` is an expected failure. A cursor of 46 bits cannot hold a name, and a set has no rows in the order of a hash.
+**What the fix broke** A scan whose pages went to both sites in turn started again for ever, as a model showed. It then started again only once, and got an error the second time, though 0.4.0's cursor had worked on any node.
+
+A cursor of 14 digits cannot hold a name. It now holds 20 bits of the next member's place and 24 bits of a hash of its name, so any node finds the name in sets of up to 64 million members: `SetScanTest.ItGoesOnThoughEveryPageIsFromAnotherNode`.
+If the node has changed and another member has taken that place, the hash passes wrongly once in 16 million times, for each million members.
+
+**What is left** A scan that twice changes node just when its next member is removed or moved still gets the error: `OpenBugOfSets.AScanThatTwiceLosesBothItsNodeAndItsNextMemberGetsAnError`.
+Nothing then has the name, and going on by place is what missed members.

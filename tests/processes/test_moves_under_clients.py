@@ -110,8 +110,7 @@ def test_an_import_notices_that_its_source_has_dropped_a_write(start_pair, targe
     for node in pair.processes("primary", "node"):
         close_connections(node["client"])
     target.running.send_signal(signal.SIGCONT)
-    wait_until(lambda: target.client.call("EXISTS", "kept"), "the import to go on")
-    assert "Scanning again" in target.log.read_text()
+    wait_until(lambda: target.client.call("EXISTS", "dropped") == 0, "the dropped key to go")
     target.wait_for("Following", times=2)
     target.end(signal.SIGINT)
     assert_same(contents_of_harbor(target.client), contents_of_harbor(pair.client("primary")))

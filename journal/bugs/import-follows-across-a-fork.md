@@ -1,0 +1,20 @@
+# An import, or any reader that reconnects, went on across a fork
+
+**Found by** a model reading Harbor's own readers of `HARBOR.LOG`.
+
+**Showed** An import followed a Harbor cluster, and was paused. That cluster was deposed, rejoined and made the primary again. The import went on without a word, and kept a key that the rejoin had dropped.
+
+**Cause** A request named only a position, and only its connection knew what had been read there. The import noticed a log that was shorter than before, but not one that had grown again.
+
+**Fix** The import compares the source's era after each poll, and scans again if that has changed. This also covers keys that it copied from entries which no poll had read, and sources that run 0.4.0.
+For other readers, `HARBOR.LOG` takes `AFTER token`, which names the term of the last entry read. `harbor log read` already did the like.
+
+**Test** `test_an_import_notices_that_its_source_has_dropped_a_write`, which fails on 0.4.0, and `LogPageTest.ATokenStopsAReaderAtAForkOnAnyConnection`.
+
+**Cost** One more command for each log in each poll. An import scans again after its source's switchover and return.
+
+## What is left
+
+**No fix exists for a request without a token.** Reader X read position p before it was dropped, and reader Y read the new entry at p. Both reconnect from one host and ask for p + 1, in the same bytes.
+The manual of 0.4.0 promises Y its page, so X gets it too. A token in every reply would not help a program that does not send it back.
+`OpenBug.AReaderOfTheLogThatReconnectsWithNoTokenGoesOnAcrossAFork` is expected to fail.
