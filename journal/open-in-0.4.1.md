@@ -24,7 +24,6 @@ This is the state after the first batch of fixes. Models made every find and rev
 - A crashed owner forgets the last watermark, and a restarted last node withholds the last key.
 - A backup's newest round that is lost without a trace, `replay` of 0.4.0's rows, and what is left of an import's risks.
 - Mixed files of 0.1.0, restarts of 1,000 nodes, a promoted site with too few cores, and reads behind a waiting stream.
-- A node that takes its own earlier record for a successor's. That failed `test_a_drained_node_keeps_a_rolled_back_log_closed` in one of two whole runs, so it can fail again. The record had the node's own address. We guess that the bystander relayed it from before the restore.
 
 ## Leads, from reading or seen once
 

@@ -145,6 +145,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [A restore of etcd went unnoticed in a drain, or if only a node marked down knew](etcd-restored-in-a-drain-goes-unnoticed.md)
 - [A bystander that was paused through a restore never checked etcd](paused-bystander-never-checks-etcd.md)
 - [`recover` undid drains and evictions](recover-undoes-drains-and-evictions.md)
+- [After a restore of etcd, a node took its predecessor for a successor](node-takes-its-predecessor-for-a-successor.md)
 - [A restore of etcd during a join made the node stop as superseded](restore-during-a-join-looks-like-a-successor.md)
 - [A restored etcd gave out the true epoch again](restored-etcd-reuses-an-epoch.md)
 - [A restored etcd rolled logs back before `recover` could run](restored-etcd-rolls-logs-back.md)

@@ -10,4 +10,4 @@
 
 **Test** `Relays.ANodeWhoseRegistrationIsUndoneDoesNotTakeItselfForSuperseded`, which failed before.
 
-**Limit** A record of a still earlier process passes for a successor's, if the restored etcd has rewritten it at a later revision before that read.
+**Later** A record that the restored etcd had rewritten at a later revision [still passed for a successor's](node-takes-its-predecessor-for-a-successor.md).

@@ -17,6 +17,7 @@ constexpr Duration kSiteSilence = 10s;
 // After a try that took so long, etcd may be swamped, so a large site's next tries are spread out.
 constexpr Duration kSlowJoin = 2s;
 constexpr Duration kSpreadPerNode = 50ms;
+constexpr Duration kSuccessorCheckInterval = 1s;
 
 Task<bool> AnyNodeAnswers(Network& network, const View& view) {
   Gather<NodeIdentity> answers;
@@ -38,6 +39,21 @@ bool HasLostRegistration(const Member& self, const View& before, const View& aft
   if (present == nullptr || after.RevisionOf(key) <= before.RevisionOf(key)) return true;
   return earlier != nullptr && present->incarnation == earlier->incarnation &&
          present->incarnation != self.incarnation;
+}
+
+// A recovery leaves records with no incarnation.
+bool IsOfAnotherProcess(const Member& record, const Member& self) {
+  return record.incarnation != self.incarnation && record.incarnation != Incarnation{};
+}
+
+// After a restore, a node that stayed up may relay the record of this one's predecessor. It may
+// even mark that down in etcd, since revisions repeat. So this asks etcd, and counts only a live
+// record.
+Task<bool> HasLiveSuccessor(MetaStore& meta, const Member& self) {
+  View stored;
+  stored.Merge((co_await meta.Commit({.get = {MemberKey(self.name)}})).got.at(0));
+  const Member* record = stored.Find(self.id());
+  co_return (record != nullptr && record->up && IsOfAnotherProcess(*record, self));
 }
 
 }  // namespace
@@ -127,6 +143,7 @@ Task<> Membership::TryToJoin() {
       HasLostRegistration(self_, view, later)) {
     Fail(Fault::kUnavailable, "etcd lost this node's record");
   }
+  has_lost_record_ = false;
   cluster_.Reset(std::move(later));
 }
 
@@ -171,15 +188,25 @@ Task<> Membership::UntilOutgrown() {
 }
 
 Task<> Membership::UntilSuperseded() {
+  const Address address = co_await AwaitSuccessor();
+  std::ignore = co_await Try(NoteSuperseded(disk_, true));
+  Fail(Fault::kRefused, "superseded: another process has joined as {}, at {}; this one stops",
+       self_.name, address);
+}
+
+Task<Address> Membership::AwaitSuccessor() {
+  const auto record = [&] { return *cluster_.view().Find(self_.id()); };
   while (true) {
-    // A recovery leaves records with no incarnation.
-    const Member record = *cluster_.view().Find(self_.id());
-    if (record.incarnation != self_.incarnation && record.incarnation != Incarnation{}) {
-      std::ignore = co_await Try(NoteSuperseded(disk_, true));
-      Fail(Fault::kRefused, "superseded: another process has joined as {}, at {}; this one stops",
-           self_.name, record.address);
+    while (!IsOfAnotherProcess(record(), self_)) {
+      co_await cluster_.changed().Wait();
     }
-    co_await cluster_.changed().Wait();
+    if (record().address != self_.address) co_return record().address;
+    auto has_successor = co_await Try(HasLiveSuccessor(cluster_.meta(), self_));
+    if (has_successor.ok()) {
+      if (*has_successor) co_return self_.address;
+      has_lost_record_ = IsOfAnotherProcess(record(), self_);
+    }
+    co_await Sleep(kSuccessorCheckInterval);
   }
 }
 
@@ -318,6 +345,7 @@ Task<> Membership::Adopt(ClusterId cluster, uint32_t generation, bool blank, uin
 Task<> Membership::KeepRecord() {
   while (identity_->generation <= cluster_.settings().generation) {
     co_await Sleep(200ms);
+    if (has_lost_record_) Fail(Fault::kUnavailable, "etcd lost this node's record");
     const std::string key = MemberKey(self_.name);
     Member record = *cluster_.view().Find(self_.id());
     const Bytes before = PackMeta(record);

@@ -35,6 +35,7 @@ class Membership {
   // or holds something else than this node's cluster. Throws kRefused if the node must not join.
   Task<> Join();
   // Publishes whether the disk is full. Ends once this node is told of a later generation.
+  // Throws if its record has given way to a dead process's. Either way it must join again.
   Task<> KeepRecord();
   // Rewrites the identity file if it rots, or `recover` would count this disk as lost. Throws
   // kRefused if someone else's blocks appear in the folder.
@@ -57,6 +58,7 @@ class Membership {
   Task<> KeepLabel();
   Task<> TryToJoin();
   FolderOrigin DescribeFolder() const;
+  Task<Address> AwaitSuccessor();
   Task<> YieldToSuccessor(const View& view);
   Task<> AnswerFor(ClusterId cluster);
   Task<> Create();
@@ -85,6 +87,7 @@ class Membership {
   std::optional<Identity> identity_;
   bool has_old_identity_ = false;
   bool was_superseded_ = false;
+  bool has_lost_record_ = false;
   bool is_outgrown_ = false;
   Instant stop_yielding_at_ = kNever;
   Mutex saving_;

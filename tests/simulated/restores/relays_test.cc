@@ -34,6 +34,14 @@ class Relays : public testing::Test {
     return site_.etcd().Apply({.put = {{kKey, value}}, .get = {kKey}}).got.at(0);
   }
 
+  // Returns the record of its earlier process.
+  Member RestartLeaf() {
+    Member earlier = *site_.view().Find(leaf_.id());
+    site_.Boot(leaf_);
+    scenario_.Await("it to join", [&] { return leaf_.core != nullptr; }, 10s);
+    return earlier;
+  }
+
   Scenario scenario_{DeepSite()};
   Site& site_ = scenario_.primary();
   Node& root_ = *std::ranges::min_element(site_.nodes(), {}, &Node::id);
@@ -111,6 +119,32 @@ TEST_F(Relays, ANodeWhoseRegistrationIsUndoneDoesNotTakeItselfForSuperseded) {
   site_.Boot(leaf_);
   scenario_.Await("the restore", [&] { return has_restored; }, 10s);
   scenario_.Await("it to register again", [&] { return registered() != earlier; }, 10s);
+}
+
+// Revisions repeat after a restore, so a node that stayed up can mark down the process that it
+// knew.
+TEST_F(Relays, ANodeJoinsAgainIfItsPredecessorsRecordIsWrittenBack) {
+  Member earlier = RestartLeaf();
+  const Incarnation present = site_.view().Find(leaf_.id())->incarnation;
+  earlier.up = false;
+  site_.etcd().Apply({.put = {{MemberKey(earlier.name), PackMeta(earlier)}}});
+  const auto is_back = [&] { return site_.view().Find(leaf_.id())->incarnation == present; };
+  scenario_.Await("it to register again", is_back, 20s);
+}
+
+TEST_F(Relays, ANodeJoinsAgainIfItsPredecessorsRecordIsRelayed) {
+  const Member earlier = RestartLeaf();
+  const std::string key = MemberKey(earlier.name);
+  const MetaStore::Revision registered = site_.view().RevisionOf(key);
+  {
+    const auto entered = leaf_.machine.Enter();
+    leaf_.core->cluster().Learn({key, PackMeta(earlier), registered + 1000});
+  }
+  scenario_.RunFor(20s);
+  ASSERT_NE(leaf_.core, nullptr);
+  const Member own = *leaf_.core->cluster().view().Find(leaf_.id());
+  EXPECT_NE(own.incarnation, earlier.incarnation);
+  EXPECT_TRUE(own.up);
 }
 
 TEST_F(Relays, AreDoneWithoutIfNoneReachesEtcd) {
