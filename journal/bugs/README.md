@@ -544,6 +544,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 
 ## Fixed since 0.4.0
 
+- [`checkpoint` gave up on slow work, and left space unfreed](checkpoint-gives-up-on-slow-work.md)
 - [A briefly promoted filtered copy passes for a whole one](a-briefly-promoted-filtered-copy-passes-for-whole.md)
 - [A killed switchover leaves the writes paused](a-killed-switchover-leaves-writes-paused.md)
 - [A cluster that only receives can depose or fill its source](a-receiver-deposes-its-source.md)

@@ -51,6 +51,7 @@ class Site {
   std::function<void(Rows&)> tamper_with_seed;
   bool engines_fail = false;       // They open, but apply nothing.
   Duration time_to_apply{};        // For each batch. A change affects those under way.
+  Duration time_to_settle{};       // For the compactions that a checkpoint awaits.
   bool engines_have_room = true;   // For a large run.
   bool nodes_are_crowded = false;  // With full write buffers.
   size_t backlog_bytes = 0;        // Of clients' requests, on each node.

@@ -54,7 +54,10 @@ class WatchedEngine final : public Engine {
     return engine_->applied();
   }
   Applied flushed() const override { return engine_->flushed(); }
-  Task<> Settle() override { return engine_->Settle(); }
+  Task<> Settle() override {
+    if (site_.time_to_settle > 0s) co_await Sleep(site_.time_to_settle);
+    co_await engine_->Settle();
+  }
   Task<> Flush() override { return engine_->Flush(); }
   std::shared_ptr<const Snapshot> TakeSnapshot() override { return engine_->TakeSnapshot(); }
 

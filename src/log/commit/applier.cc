@@ -2,12 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/members/placement.h"
 #include "core/runtime/racers.h"
 
 namespace harbor {
 namespace {
 
-constexpr Duration kLongestSettle = 20s;
+constexpr Duration kSettleLook = 20s;
+constexpr Duration kLongestSettle = 30min;
 constexpr Duration kStuckTime = 2s;
 constexpr size_t kApplyBytes = 1 * kMiB;
 // Unless someone is waiting, entries gather for this long, since each call has a fixed cost.
@@ -241,7 +243,15 @@ Task<> Applier::Flush() {
 
 Task<> Applier::Settle() {
   co_await SnapshotFrom(0);
-  co_await InEngine(FirstOf(engine_->Settle(), Pause(kLongestSettle)));
+  co_await InEngine(FirstOf(engine_->Settle(), UntilSettlingMayNeverEnd()));
+}
+
+Task<> Applier::UntilSettlingMayNeverEnd() const {
+  const Instant give_up = Now() + kLongestSettle;
+  const Position last_change = entries_.last_change();
+  do {
+    co_await Sleep(kSettleLook);
+  } while (entries_.last_change() == last_change && HasRoom(context_.cluster) && Now() < give_up);
 }
 
 Task<> Applier::Reclaim() {

@@ -59,7 +59,8 @@ class Applier {
   Task<> ApplyBorrowed(std::vector<RunPtr> runs);
   // After the last of those. Keys then expire as at that time, unless the state is past it.
   Task<> PassTime(Applied until);
-  // Waits for the compactions that are due, or for some seconds if writes keep bringing more.
+  // Waits for the compactions that are due, but only for some seconds if writes keep bringing more
+  // or the disks are full.
   Task<> Settle();
   // As Engine::Reclaim.
   Task<> Reclaim();
@@ -78,6 +79,7 @@ class Applier {
   Position Next() const;
   // Runs a call into the engine so that it ends if the engine is closed.
   Task<> InEngine(Task<> call);
+  Task<> UntilSettlingMayNeverEnd() const;
 
   LogContext& context_;
   Directory& directory_;

@@ -204,21 +204,27 @@ Task<> Trimmer::CheckpointNow() {
   const auto turn = co_await turn_.Lock();
   if (!IsWhole(directory_.state(), entries_.last())) Fail(Fault::kRefused, "a seed has just begun");
   co_await TakeCheckpoint();
-  const auto passed = [this] {
-    const Checkpoint& taken = directory_.state().checkpoints.back();
-    return taken.high.position <= LowestWatermark() && PrecedesCut(taken);
-  };
-  for (Instant give_up = Now() + kPeerWait; !passed() && Now() < give_up;) {
-    const WallMs complete_ms = context_.cluster.view().complete_ms;
-    co_await Sleep(20ms);
-    // Other logs that lag but are catching up will pass it.
-    const bool catching_up = context_.cluster.view().complete_ms > complete_ms;
-    if (catching_up && !PrecedesCut(directory_.state().checkpoints.back())) {
-      give_up = Now() + kPeerWait;
-    }
-  }
+  co_await AwaitPassingOfNewestCheckpoint();
   co_await Trim(Keep::kForPromotion);
   co_await history_.Tidy();
+}
+
+Task<> Trimmer::AwaitPassingOfNewestCheckpoint() const {
+  const auto newest = [this]() -> const Checkpoint& {
+    return directory_.state().checkpoints.back();
+  };
+  const View& view = context_.cluster.view();
+  Instant moved_at = Now();
+  while (newest().high.position > LowestWatermark() || !PrecedesCut(newest())) {
+    const bool awaits_cut = !PrecedesCut(newest());
+    // If its source goes on, the cut follows, though a busy etcd may take seconds to say so.
+    const bool cut_follows = awaits_cut && entries_.last() > newest().high.position;
+    if (Now() >= moved_at + (cut_follows ? kStuckCut : kPeerWait)) co_return;
+    const WallMs complete_ms = view.complete_ms;
+    co_await Sleep(20ms);
+    // Other logs that lag but are catching up will pass it.
+    if (awaits_cut && view.complete_ms > complete_ms) moved_at = Now();
+  }
 }
 
 }  // namespace harbor

@@ -49,6 +49,8 @@ class Trimmer {
   // Whether a standby that has this checkpoint can go back to the time through which all of its
   // logs are complete. Other roles never do.
   bool PrecedesCut(const Checkpoint& checkpoint) const;
+  // Gives up on peers and other logs that do not come nearer.
+  Task<> AwaitPassingOfNewestCheckpoint() const;
   Task<> Trim(Keep keep);
 
   LogContext& context_;
