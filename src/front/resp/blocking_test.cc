@@ -243,6 +243,18 @@ TEST_F(BlockingTest, AMessageWakesFewOfEachGroupAndNoneIsLeftUnread) {
   EXPECT_EQ(node().counters.blocked, 0);
 }
 
+TEST_F(BlockingTest, SettingAGroupBackWakesItsReaders) {
+  caller.Ask("XADD b 1 f v;XADD b 2 f v;XGROUP CREATE b g $");
+  for (int i = 0; i < 7; ++i) {
+    Blocked("XREADGROUP GROUP g ann COUNT 1 BLOCK 0 STREAMS b >");
+  }
+  caller.Ask("XGROUP SETID b g 0");
+  EXPECT_EQ(node().counters.blocked, 5);
+  caller.Ask("XADD b 3 f v");
+  caller.Ask("XGROUP SETID b g 0");
+  EXPECT_EQ(node().counters.blocked, 1);
+}
+
 TEST_F(BlockingTest, ADeletionWakesAllOfAGroupAtOnce) {
   caller.Ask("XGROUP CREATE b g $ MKSTREAM");
   for (int i = 0; i < 10; ++i) {

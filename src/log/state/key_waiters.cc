@@ -53,10 +53,21 @@ void KeyWaiters::Line::WakeReaders() const {
   }
 }
 
+// Most changes of a group are deliveries and acknowledgements, which leave it nothing to read.
+void KeyWaiters::NoteGroup(const Effect& effect) const {
+  const auto found = lines_.find(effect.key);
+  if (found == lines_.end()) return;
+  const Line& line = found->second;
+  if (!line.last_message || GroupState::Decode(effect.value).last_delivered < *line.last_message) {
+    line.WakeOneOf(Bytes(effect.field));
+  }
+}
+
 void KeyWaiters::Note(const Run& run) {
   if (lines_.empty()) return;
   std::vector<Line*> changed;
   ForEachEffect(run.entries, [&](const Effect& effect) {
+    if (effect.kind == KindThatPuts(MemberKind::kGroup)) return NoteGroup(effect);
     const KindTraits& traits = TraitsOf(effect.kind);
     const bool is_message = effect.kind == KindThatPuts(MemberKind::kMessage);
     if (traits.row != RowKind::kHash && effect.kind != EffectKind::kDeleteGroup && !is_message)
@@ -66,7 +77,10 @@ void KeyWaiters::Note(const Run& run) {
     Line& line = found->second;
     if (!std::exchange(line.changed, true)) changed.push_back(&line);
     line.new_messages += is_message;
-    if (is_message) return;
+    if (is_message) {
+      line.last_message = MessageId::Decode(effect.field);
+      return;
+    }
     line.lost_group |= IsDelete(effect.kind);
     line.type = traits.type;
     line.size = effect.field_count;

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "log/state/engine.h"
+#include "log/state/members.h"
 
 namespace harbor {
 
@@ -12,7 +13,8 @@ namespace harbor {
 // Invariant: while a list or sorted set has n elements by the last run that was noted, the first n
 // who wait for such a key have been woken since that run, or since they came to be among those n.
 // A change of a stream wakes all who read it alone. Of each group it wakes one for each new
-// message, or just one, and each that leaves wakes another. Waking is only a hint to try again.
+// message, or just one, and each that leaves wakes another. So does setting the group back. Waking
+// is only a hint to try again.
 class KeyWaiters {
   struct Line;
   using Lines = std::unordered_map<Bytes, Line, BytesHash, std::equal_to<>>;
@@ -54,14 +56,17 @@ class KeyWaiters {
     // By the key's last header, if one has been noted since the line began.
     KeyType type = KeyType::kNone;
     uint64_t size = 0;
-    bool changed = false;       // By the run that is being noted.
-    uint64_t new_messages = 0;  // Likewise.
-    bool lost_group = false;    // Likewise. All must hear that before it is made again.
+    std::optional<MessageId> last_message;  // Likewise.
+    bool changed = false;                   // By the run that is being noted.
+    uint64_t new_messages = 0;              // Likewise.
+    bool lost_group = false;                // Likewise. All must hear that before it is made again.
 
     void WakeFirst() const;
     void WakeReaders() const;
     void WakeOneOf(const Bytes& group) const;
   };
+
+  void NoteGroup(const Effect& effect) const;
 
   Lines lines_;
 };
