@@ -90,7 +90,10 @@ void ConfigGet(Client& client, Args args, Reply& reply) {
 }
 
 void Time(Client& client, Args /*args*/, Reply& reply) {
-  ReplyTime(client.node.jobs->scripts.shown_time().NextUs(client.node.router.Date()), reply);
+  ShownTime& time = client.node.jobs->scripts.shown_time();
+  const WallMs date_ms = client.node.router.Date();
+  time.NotePresent(date_ms);
+  ReplyTime(time.NextUs(date_ms), reply);
 }
 
 void ReplyRole(Client& client, Args /*args*/, Reply& reply) {

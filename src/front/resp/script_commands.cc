@@ -49,6 +49,7 @@ const Command& ChooseForm(Client& client, Args args) {
   Node& node = client.node;
   // Now, since an EVALSHA that follows for another log may run first.
   if (!NamesScriptBySha(args)) node.jobs->scripts.Add(std::make_shared<const Script>(args[1]));
+  node.jobs->scripts.shown_time().NotePresent(node.router.Date());
   if (!kMayWrite) return Form<kReadOnlyCommand>();
   if (client.access < Access::kReadWrite) return Form<kReadOnlyUser>();
   if (!has_keys) return Form<kNoKeys>();

@@ -68,6 +68,15 @@ TEST_F(ScriptsTest, TimeDoesNotGoBackAfterOne) {
   EXPECT_TRUE(std::ranges::is_sorted(times));
 }
 
+TEST(ShownTime, GoesBackWithTheClocksButNotForAnOldBatch) {
+  ShownTime time;
+  time.NotePresent(9000);
+  EXPECT_EQ(time.NextUs(9000), 9'000'000);
+  EXPECT_EQ(time.NextUs(8000), 9'000'001);
+  time.NotePresent(5000);
+  EXPECT_EQ(time.NextUs(5000), 5'000'000);
+}
+
 TEST_F(ScriptsTest, OneThatFailsChangesNothing) {
   options.script_timeout = 200ms;
   options.max_reply_bytes = 2 * kMiB;
