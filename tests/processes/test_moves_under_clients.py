@@ -47,9 +47,7 @@ FAULTS = {"drain": lambda site, name: site.run("nodes", "drain", name),
           "kill": lambda site, name: site.kill(name)}
 
 
-@pytest.mark.parametrize("fault", ["drain", "stop", "cut", pytest.param(
-    "kill", marks=pytest.mark.xfail(
-        strict=True, reason="journal/bugs/library-sends-a-watched-transaction-elsewhere.md"))])
+@pytest.mark.parametrize("fault", FAULTS)
 def test_ioredis_overdraws_no_account_whose_watch_it_has_left_behind(site, fault):
     owner = owners(site)[slot_of("account") * 8 // 16384]
     bystander = next(address for name, address in nodes(site).items() if name != owner)

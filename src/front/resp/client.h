@@ -63,7 +63,7 @@ struct Client {
   std::string library_version;
   std::optional<OpenMulti> multi;
   Watching watching;
-  WatchedSlots watched_slots{node.jobs->lost_watches};
+  WatchedSlots watched_slots{node.jobs->lost_watches, node.watch_copies};
   std::map<uint64_t, ListedTerms> listed;  // By log.
   // Set once the wait before the one that is starting has ended.
   Future<> earlier_wait;

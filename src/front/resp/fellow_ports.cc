@@ -29,6 +29,11 @@ Task<Empty> NoteAll(LostWatches& watches, NoteLostWatches request) {
   co_return {};
 }
 
+Task<Empty> KeepAll(WatchCopies& copies, CopyWatches request) {
+  copies.Keep(request);
+  co_return {};
+}
+
 }  // namespace
 
 void ConnectFellowPorts(Node& node, Cluster& cluster, RpcServer& server) {
@@ -38,6 +43,9 @@ void ConnectFellowPorts(Node& node, Cluster& cluster, RpcServer& server) {
   node.watch_relay.Connect([&cluster](NodeId to, const std::vector<LostWatch>& watches) {
     return cluster.Call(to, NoteLostWatches{watches}, kCall);
   });
+  server.Handle<CopyWatches>(std::bind_front(KeepAll, std::ref(node.watch_copies)));
+  node.watch_copies.Connect(
+      [&cluster](NodeId to, const CopyWatches& copies) { return cluster.Call(to, copies, kCall); });
 }
 
 }  // namespace harbor::resp

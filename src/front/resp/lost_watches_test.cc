@@ -101,5 +101,46 @@ TEST_F(LostWatchesTest, TheHeirHearsIfTheTransactionStayedWithItsWatch) {
   EXPECT_FALSE(IsRefused(heir));
 }
 
+class WatchCopiesTest : public LostWatchesTest {
+ protected:
+  WatchCopiesTest() {
+    node().watch_copies.Connect([this](NodeId, const CopyWatches& copies) { return Copy(copies); });
+    heir.watch_copies.Connect([](NodeId, const CopyWatches&) { return Future<Empty>().Get(); });
+  }
+
+  Task<Empty> Copy(CopyWatches copies) {
+    if (!heir_answers) Fail(Fault::kTimeout, "no answer");
+    heir.watch_copies.Keep(copies);
+    co_return {};
+  }
+
+  void Die() {
+    world.RunFor(1s);
+    heirs_logs.SetUp("here", false);
+    world.RunFor(1ms);
+  }
+};
+
+TEST_F(WatchCopiesTest, AWatchOutlivesItsNodeThoughTheFirstCallsFail) {
+  heir_answers = false;
+  watcher->Ask("WATCH b");
+  heir_answers = true;
+  world.RunFor(1s);
+  EXPECT_FALSE(IsRefused(heir));
+  Die();
+  EXPECT_TRUE(IsRefused(heir));
+  EXPECT_FALSE(IsRefused(heir));
+}
+
+TEST_F(WatchCopiesTest, AnExecCountsUntilItIsAnswered) {
+  Connect().Ask("WATCH a;MULTI;INCR a;EXEC");
+  watcher->Ask("WATCH b");
+  router.log(0).manual = true;
+  watcher->Ask("MULTI;INCR b;EXEC");
+  Die();
+  EXPECT_FALSE(IsRefused(heir, "MULTI;INCR a;EXEC"));
+  EXPECT_TRUE(IsRefused(heir));
+}
+
 }  // namespace
 }  // namespace harbor::resp

@@ -8,6 +8,7 @@
 #include "front/resp/primary_site.h"
 #include "front/resp/recent_keys.h"
 #include "front/resp/request_job.h"
+#include "front/resp/watch_copies.h"
 #include "front/resp/watch_relay.h"
 #include "log/owner/served_log.h"
 
@@ -99,6 +100,7 @@ class Node {
   PrimarySite primary_site{router, options.find_primary, [this] { view_replies.clear(); }};
   RecentKeys recent_keys;
   BegunScans begun_scans{router};
+  WatchCopies watch_copies{router, jobs->lost_watches};
   WatchRelay watch_relay{router, jobs->lost_watches};
   uint64_t last_client_id = 0;
   std::map<uint64_t, Client*> clients;

@@ -99,6 +99,11 @@ Bytes Session::TakeOutput() {
   return std::exchange(output_, {});
 }
 
+void Session::OutputSent() {
+  sending_bytes_ = 0;
+  if (HasAnsweredAll()) client_.watched_slots.NoteRepliesSent();
+}
+
 void Session::Step() {
   Advance();
   if (MayTakeRequests()) {

@@ -23,7 +23,7 @@ class Session {
     pipeline_.EndInput();
   }
   // What TakeOutput last gave has been sent.
-  void OutputSent() { sending_bytes_ = 0; }
+  void OutputSent();
 
   // The client has closed its end, and nothing has reset the connection.
   void NoteHangUp();

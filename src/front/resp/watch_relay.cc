@@ -5,7 +5,7 @@
 namespace harbor::resp {
 namespace {
 
-constexpr Duration kRetryPause = 100ms;
+constexpr Duration kRetryPause = 20ms;
 
 Task<> AwaitNews(Signal& news) { co_await news.WaitFor(kRetryPause); }
 

@@ -1,19 +1,20 @@
 #pragma once
 
-#include "front/resp/lost_watches.h"
+#include "front/resp/watch_copies.h"
 
 namespace harbor::resp {
 
 // The slots on which one connection's client relies on a watch. Reports those that it loses.
 class WatchedSlots {
  public:
-  explicit WatchedSlots(LostWatches& lost) : lost_(lost) {}
+  WatchedSlots(LostWatches& lost, WatchCopies& copies) : lost_(lost), copies_(copies) {}
 
   void Add(uint64_t sender, uint16_t slot);
   // The client has ended its watches on this connection.
   void End();
   // The same by EXEC, which a library sends again if the reply does not reach it.
   void EndByExec();
+  void NoteRepliesSent();
   void NoteRepliesRead() { executed_.clear(); }
   // Those that are lost by now stay so.
   void Forget() {
@@ -26,12 +27,19 @@ class WatchedSlots {
   void LoseAll();
 
  private:
-  void Lose(LostWatch& watch);
+  struct Watched {
+    LostWatch watch;
+    WatchCopies::Copy copy;
+    bool is_lost = false;
+  };
+
+  void Lose(Watched& one);
+  void SettleLost();
 
   LostWatches& lost_;
-  // One that is not lost has the id 0.
-  std::map<uint16_t, LostWatch> watched_;
-  std::map<uint16_t, LostWatch> executed_;
+  WatchCopies& copies_;
+  std::map<uint16_t, Watched> watched_;
+  std::map<uint16_t, Watched> executed_;
 };
 
 }  // namespace harbor::resp
