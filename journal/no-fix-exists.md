@@ -11,10 +11,10 @@ The first three rows were changed and tested. The rest is reasoning, and [the kn
 | Disk snapshots of etcd and of nodes, put back together | Births, boot ids, clocks | **Holds.** A snapshot keeps births. A new boot id and a later date are what any power cut leaves. Only a machine that was not put back knows, and to wait for all of them is to give up going on without m nodes. |
 | A lost tail leaves no trace | A mark elsewhere for each commit | **Holds.** Whatever is synced before the reply is one more copy, and the case is that all such copies are gone. Whatever is written after the reply can miss the last write. Marks in etcd and on peers only shorten that window. |
 | A deposed primary serves until it hears | A lease from the standby | **Holds.** To the primary, a promotion behind a cut link is a cut link. A lease would stop it in both cases, and writes must never wait on DR. A [confirming user](../docs/applications/confirming.md) chooses to wait, and gets errors. |
-| A library sends a watched transaction elsewhere | Remembering watches by user or address | **Holds.** The new owner gets `MULTI` on a connection that watched nothing, which is also what a correct client sends. Other clients share the user and the address, so their transactions would fail at random. |
-| A second scan, or an old slot map, misses a move | Failing every `SCAN 0` after a move | **Holds.** The scan that starts again sends the same `SCAN 0`, so no scan could ever run. `HARBOR.SCAN` carries its place in its cursor. |
-| A resent command counts twice | Dropping a repeat of the same bytes | **Holds.** Two meant `INCR`s are the same bytes as one that was resent. The id has to come from the application, as a key that a script checks. |
-| `HARBOR.LOG` goes on past a dropped entry after a reconnect | Refusing positions near a fork | **Holds** for this request, which names only a position: a reader of the new history sends the same. A reader can compare its last entry, as `harbor log read` does. |
+| A library sends a watched transaction elsewhere | Remembering watches by user or address | **Too wide.** A watch that a move or a broken connection has lost [can be told apart](bugs/library-sends-a-watched-transaction-elsewhere.md). |
+| A second scan, or an old slot map, misses a move | Failing every `SCAN 0` after a move | **Too wide.** Other nodes know [which scans had begun](bugs/second-scan-on-a-connection-misses-a-move.md). It holds for alike scans from one host, and for a map that was outdated from the start. |
+| A resent command counts twice | Dropping a repeat of the same bytes | [**Holds.**](bugs/resent-command-counts-twice.md) Two meant `INCR`s are the same bytes as one that was resent. The id has to come from the application, as a key that a script checks. |
+| `HARBOR.LOG` goes on past a dropped entry after a reconnect | Refusing positions near a fork | **Holds** only for a request that names nothing but a position. It now [takes a token](bugs/import-follows-across-a-fork.md). |
 | Files of 0.1.0 from another cluster are served | Checksums that name the cluster | **Holds.** 0.1.0 wrote none, and its files must open. A folder is labelled when a later release first opens it, so only a mix from before then, or of single files, passes. |
 | `--new` on a member that has run | Not believing the flag | **Wrong.** [An emptied member and a new one can both wait](bugs/member-called-new-undoes-commits.md). |
 | A lone etcd's damaged revision | A second copy of the revision | **Wrong.** [etcd's index has one](bugs/lone-etcd-misses-a-damaged-revision.md). |

@@ -8,7 +8,19 @@ Crowds of such writers passed 256 and 512 MiB too, and kept within the default. 
 **Cause** A value is copied whole at each stage: the request, the entry, its stripes, the write buffer, the flush, each input of a merge, and the reply.
 The node can shrink its buffers and make requests wait, but each stage must let one value through, and the stages of different values and logs overlap.
 
-**Fix** None, and none was built. A tighter gate cannot help where one value alone passes the limit. Refusing large values would break the promise that no request fails for memory, and a standby cannot refuse
+**Tried** A heap profile of one client that wrote 16 MiB values to a node of 256 MiB had 160 MiB allocated in two flushes, 120 in one commit's three stripes and their packed copies, 40 in write buffers, and 20 each in the request, the entry and its chunk.
+So small nodes were made to flush one large value at a time. These are the highest peaks of three `3x` nodes, in MiB, in one run each on a crowded machine.
+
+| `storage.memory` | Values | Logs | Writers | Before | After |
+| ---: | --- | ---: | ---: | ---: | ---: |
+| 256 | 16 MiB | 1 | 1 | 341 | 294 |
+| 256 | 16 MiB | 16 | 12 | 312 | 297 |
+| 256 | 4 MiB | 16 | 48 | 271 | 227 |
+| 512 | 16 MiB | 1 | 24 | 460 | 441 |
+
+The largest values still passed the limit, so that was not kept. An idle node has about 40 MiB, and one value by itself adds 125.
+
+**Why it stays open** A tighter gate cannot help where one value alone passes the limit. Refusing large values would break the promise that no request fails for memory, and a standby cannot refuse
 what its source took. A higher least setting would stop nodes that run well on small values. The stages would have to stream values. The documents now say what happens.
 
 **Test** `test_the_largest_value_stays_within_the_least_memory`, which is expected to fail.

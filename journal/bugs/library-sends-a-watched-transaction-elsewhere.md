@@ -8,14 +8,16 @@ ran, and overdrew the account. It did the same after its connection had been clo
 **Cause** A watch belongs to a connection, as in Redis. ioredis's cluster client keeps no note of watches. It routes each transaction by its newest map, closes its connection to a node that the map no longer has, and sends a transaction again if its connection closes.
 
 **Fix** A watch is *lost* when its log leaves the node, or when its connection breaks before the reply to its `EXEC` is known to be out. The node passes it on to the log's owner.
+The next live node keeps a copy of each watch, and does that in its place if it is marked down or restarts.
 For a minute, each lost watch fails one transaction that watches nothing, writes in its slot, and has its user and host. It is withdrawn if the client ends it on the old connection.
 The answer is an error and not nil, since a program that watched nothing would take nil for success.
 
-**Test** `LostWatchesTest.*`, and `test_ioredis_overdraws_no_account_whose_watch_it_has_left_behind`. On 0.4.0 its drain, clean stop and cut each overdraw.
+**Test** `LostWatchesTest.*`, and `test_ioredis_overdraws_no_account_whose_watch_it_has_left_behind`. On 0.4.0 its drain, clean stop, cut and kill each overdraw.
+In one run each, 24 ioredis clients made about 8,000 watched increments while four nodes were killed in turn. On 0.4.0, 7 ran unchecked after their key had changed. With the fix none did, and no unwatched client on other keys was refused.
 
 **Wrong guesses** That a client which closes an idle connection has given up its watches. After a drain ioredis does just that, and then sends the transaction.
 
-**Cost** After a move or a broken connection, another transaction of that user and host on that slot can get the error in its place. It changes nothing.
+**Cost** Each `WATCH` causes up to one call between nodes, for which no client waits. After a move or a broken connection, another transaction of that user and host on that slot can get the error in its place. It changes nothing.
 
 ## What is left
 
@@ -26,6 +28,6 @@ The answer is an error and not nil, since a program that watched nothing would t
 - Two callers share a connection, and the first one's `EXEC` ends the second's watch. One caller with two `WATCH`es and two transactions looks the same.
 - Another unwatched transaction takes the error. To fail them all would stop a correct client for as long as the late one might still come.
 
-**Not built.** The new owner hears nothing if the old one has died or is cut off, or is at the other site, and it may hear too late on a slow network. The test's `kill` case is expected to fail.
-For a death, each `WATCH` and each end of one would have to be an entry of the log, and for a promotion `WATCH` would have to wait for the standby.
+**Not built.** The new owner hears nothing if the watch's node dies together with the one that has the copy, or before the copy has left. It may hear too late on a slow network, and it hears nothing from the other site or on a branch.
+To close those, each `WATCH` and each end of one would have to be an entry of the log, and for a promotion `WATCH` would have to wait for the standby.
 A guess from habit, which fails the unwatched transactions of a host that has always watched, would stop programs that mix both kinds.

@@ -13,3 +13,5 @@
 **Cost** None.
 
 **What the fix broke** At first only the log's turn counted microseconds, so a read after a write saw time go back. A model found that. `ScriptsTest.TimeDoesNotGoBackAfterOne` checks it.
+
+A model then found equal and falling times in a batch that lasted over 250 ms, whose old date passed for clocks that had been set back. Only the node's date at a request's arrival now decides that: `ShownTime.GoesBackWithTheClocksButNotForAnOldBatch`.

@@ -17,7 +17,11 @@ Closing the writer's connection changes neither run.
 
 The second case could be made an error. But it has the bytes of a correct client's first use of a script on a node, or of its ride through a takeover, and those would fail too.
 
-A caller that awaits the write's reply is safe. So is a [confirming user](../confirming-users.md), which sends no wait: `ConfirmingTest.ALibrarysUnseenRetryCarriesItsOwnConfirmation` runs both cases.
+**Nor can a bare wait always notice a promotion.** A client's write to a key is acknowledged behind a cut link, and that site dies. The standby is promoted. The client connects there and waits, and a third site is in step.
+In a second run the client never wrote at the old site, and waits for another connection's write to that key at the new one, which also happens in the first run. No living node can tell the runs apart, and the second wait must succeed.
+`HARBOR.WAIT` with an era names what the bare wait leaves out.
+
+Within an era, a caller that awaits the write's reply is safe. So is a [confirming user](../confirming-users.md), which sends no wait: `ConfirmingTest.ALibrarysUnseenRetryCarriesItsOwnConfirmation` runs both cases.
 That is a way around the bug, and no fix of the waits. Only removing them would close it, and that would break programs which use them safely.
 
 **Test** `OpenBug.AWaitOvertakesARedirectedWriteWhoseRetryTakesOverASecond` and `OpenBug.AnotherCallersLikeScriptPassesForTheRetryOfAnUnknownOne`,
