@@ -51,17 +51,6 @@ ReadNewEntries ReadAfter(LogId log, const Chain& chain) {
   return {log, chain.end, {chain.base.filter, chain.reign}};
 }
 
-// Where the copy that a chain has followed got keys that the chain had before, if it did.
-std::optional<Position> WideningIn(const Chain& chain, const LogDescription& copy) {
-  const auto [last, term] = chain.end;
-  if (!copy.widening || !copy.history.Has(last, term)) return std::nullopt;
-  const Widening* widening = copy.widening->LatestToLack(chain.base.filter);
-  if (widening == nullptr || widening->at <= chain.base.start.position || widening->at > last) {
-    return std::nullopt;
-  }
-  return widening->at;
-}
-
 }  // namespace
 
 const Chain* ChainCopier::Newest(LogId log) const {
@@ -178,6 +167,13 @@ Task<> ChainCopier::Grow(LogId log, RoundId began) {
     }
     const WallMs first_ms = read->chunks.front().first_time_ms;
     const Applied last{read->chunks.back().last, read->chunks.back().last_time_ms};
+    // First, so that a kill leaves no promotion in doubt.
+    if (ReignOf(read->term) != chain.reign) {
+      Chain promoted = chain;
+      promoted.Reach(read->term, last);
+      auto copy = co_await Read(DescribeLog{log});
+      co_await Judge(log, std::move(promoted), *copy);
+    }
     const NewPart part = co_await Prepare(std::move(read->chunks), last);
     if (!IsAsItWas(log, chain)) continue;
     if (&chains.at(began) == Newest(log))
@@ -202,6 +198,23 @@ Task<> ChainCopier::RequireNotOutranked(LogId log) {
   if (!read.Is(Fault::kNotFound)) *read;
 }
 
+Task<bool> ChainCopier::Judge(LogId log, Chain chain, const LogDescription& copy) {
+  const Position start = chain.base.start.position;
+  if (!copy.history.Has(chain.end.position, chain.end.term)) co_return false;
+  const Widening* widening =
+      copy.widening ? copy.widening->LatestToLack(chain.base.filter) : nullptr;
+  if (widening != nullptr && widening->at > start) {
+    if (widening->at > chain.end.position) co_return false;
+    co_await writer_.NoteWidening({log, chain.began}, widening->at);
+    co_return true;
+  }
+  if (copy.origin.filter.Covers(chain.base.filter) &&
+      ReignOf(copy.history.TimesAt(start)) != chain.reign) {
+    co_await writer_.NoteChecked({log, chain.began}, chain.reign);
+  }
+  co_return false;
+}
+
 // Nodes of 0.4.0 let a chain go on from a filtered copy that has been promoted.
 Task<> ChainCopier::EndWidened(LogId log) {
   const auto& chains = writer_.chains().at(log);
@@ -209,9 +222,7 @@ Task<> ChainCopier::EndWidened(LogId log) {
   const auto before = chains;
   auto copy = co_await Read(DescribeLog{log});
   for (const auto& [began, chain] : before) {
-    const std::optional<Position> at = WideningIn(chain, *copy);
-    if (!at) continue;
-    co_await writer_.NoteWidening({log, began}, *at);
+    if (!co_await Judge(log, chain, *copy)) continue;
     if (!chains.contains(began) || chains.at(began).stage == Stage::kEnded) continue;
     End(log, chains.at(began),
         {Fault::kNotFound, fmt::format("log {}: its filter has changed", Raw(log))});

@@ -33,6 +33,8 @@ class ChainCopier {
   template <class Request>
   Task<Result<typename Request::Reply>> Read(Request request);
   Task<> RequireNotOutranked(LogId log);
+  // Records whether the chain went on from a filtered copy, if this copy can tell. True if it did.
+  Task<bool> Judge(LogId log, Chain chain, const LogDescription& copy);
   Task<> EndWidened(LogId log);
   Task<> Grow(LogId log, RoundId began);
   // False if another task or agent has moved it on.

@@ -113,6 +113,7 @@ Task<std::set<std::string>> VerifyBackup(ObjectStore& store, const BackupContent
     if (latest.Is(Fault::kCorrupt)) {
       damage.insert(latest.error().what());
     } else if (!latest.Is(Fault::kNotFound)) {
+      if (const auto doubt = latest->Doubt()) damage.insert(*doubt);
       AddEarlierAccounts(trails, contents, std::move(*latest));
     }
   }

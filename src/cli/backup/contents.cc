@@ -217,6 +217,7 @@ Task<> ReadChainsThrough(ObjectStore& store, RoundId last, BackupContents& conte
 Task<BackupContents> ReadContents(ObjectStore& store) {
   BackupIndex index = co_await ReadIndex(store);
   BackupContents contents{.widenings = std::move(index.widenings),
+                          .checked = std::move(index.checked),
                           .broken = std::move(index.broken)};
   for (const RoundId& round : std::views::keys(index.sealed)) {
     contents.rounds.insert(round);

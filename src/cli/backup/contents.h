@@ -12,6 +12,7 @@ struct BackupContents {
   std::vector<std::string> prunings;  // The objects that those are from.
   std::set<RoundId> rounds;           // All that have a manifest or a seal, unless pruned.
   Widenings widenings;
+  CheckedReigns checked;
   std::set<ChainId> broken;     // As in the index.
   bool has_one_witness = true;  // The chains are as one agent of all logs saw them.
 

@@ -15,6 +15,7 @@ Task<BackupIndex> ReadIndex(ObjectStore& store) {
   static const std::regex kWidening(R"([^.]+\.(\d{1,5})\.(\d{1,19})\.[0-9a-f]{16}\.widened)");
   static const std::regex kSeal(R"([^.]+\.(\d{1,19})((?:\.\d{1,19})*)\.seal)");
   static const std::regex kBreak(R"([^.]+\.(\d{1,5})\.[0-9a-f]{16}\.broken)");
+  static const std::regex kCheck(R"([^.]+\.(\d{1,5})\.([0-9a-f]{16})\.[0-9a-f]{16}\.checked)");
   BackupIndex index;
   for (const auto& [name, size] : co_await store.List(kIndexFolder)) {
     if (index.id.empty() && std::regex_match(name, kId)) index.id = name;
@@ -28,6 +29,9 @@ Task<BackupIndex> ReadIndex(ObjectStore& store) {
       }
     } else if (std::regex_match(name, part, kBreak)) {
       index.broken.emplace(static_cast<LogId>(std::stoul(part[1])), *round);
+    } else if (std::regex_match(name, part, kCheck)) {
+      index.checked.emplace(ChainId{static_cast<LogId>(std::stoul(part[1])), *round},
+                            std::stoull(part[2], nullptr, 16));
     } else if (std::regex_match(name, part, kWidening)) {
       const ChainId chain{static_cast<LogId>(std::stoul(part[1])), *round};
       Position& at = index.widenings.try_emplace(chain, UINT64_MAX).first->second;
@@ -67,6 +71,13 @@ Task<> StoreWidening(ObjectStore& store, ChainId chain, Position at) {
   const auto& [log, began] = chain;
   return store.Put(fmt::format("{}/{}.{}.{}.{:016x}.widened", kIndexFolder, RoundText(began),
                                Raw(log), at, Random()),
+                   "");
+}
+
+Task<> StoreCheck(ObjectStore& store, ChainId chain, uint64_t stamp) {
+  const auto& [log, began] = chain;
+  return store.Put(fmt::format("{}/{}.{}.{:016x}.{:016x}.checked", kIndexFolder, RoundText(began),
+                               Raw(log), stamp, Random()),
                    "");
 }
 

@@ -18,6 +18,10 @@ inline const std::string kIndexFolder = "index";
 // Invariant: nothing that the chain got from that copy is restored.
 using Widenings = std::map<ChainId, Position>;
 
+// Nothing in a chain tells that case from a whole copy's promotion. So an agent that has asked the
+// copy, and found no widening, records the stamp of the reign that the chain had reached.
+using CheckedReigns = std::set<std::pair<ChainId, uint64_t>>;
+
 // What a listing of a round must show.
 struct RoundSum {
   uint64_t bytes = 0;  // Of its manifest and its packs. With 0, only the manifest tells.
@@ -30,6 +34,7 @@ struct BackupIndex {
   std::string id;  // Tells it from other backups with the same URL. Empty until an agent gives one.
   std::map<RoundId, RoundSum> sealed;
   Widenings widenings;
+  CheckedReigns checked;
   std::set<ChainId> broken;  // An agent has found that the store lost something of these.
 };
 
@@ -39,6 +44,7 @@ Task<BackupIndex> ReadIndex(ObjectStore& store);
 std::string IndexSealName(const RoundId& round, const RoundSum& sum);
 Task<> StoreBreak(ObjectStore& store, ChainId chain);
 Task<> StoreWidening(ObjectStore& store, ChainId chain, Position at);
+Task<> StoreCheck(ObjectStore& store, ChainId chain, uint64_t stamp);
 
 // Names the backup's hold on a cluster. Gives the backup an id, if it has none.
 Task<uint64_t> HoldOf(ObjectStore& store);

@@ -32,6 +32,10 @@ bool ShareRuler(const Term& one, const Term& other) {
   return ShareSteadyTime(one, other) && one.ruler == other.ruler;
 }
 
+bool FollowsLoss(const Trail& trail, size_t part) {
+  return trail.history.HasLossAfter(trail.Before(part).position);
+}
+
 std::vector<Stretch> StretchesOf(const Trail& trail) {
   const BaseCursor& base = trail.chain.base;
   std::vector<Stretch> stretches;
@@ -39,7 +43,8 @@ std::vector<Stretch> StretchesOf(const Trail& trail) {
     const Applied last = trail.entries[part].place.last;
     if (last.position <= base.ready.position) continue;
     const Term& term = trail.history.TimesAt(last.position);
-    if (stretches.empty() || !ShareRuler(*stretches.back().clock, term)) {
+    if (stretches.empty() || !ShareRuler(*stretches.back().clock, term) ||
+        FollowsLoss(trail, part)) {
       const WallMs from_ms = std::max(trail.Before(part).time_ms, base.ready_ms);
       stretches.push_back({&trail, part, &term, from_ms - term.lead_ms});
     }
@@ -90,6 +95,10 @@ WallMs LogTimeOf(const Stretch& stretch, WallMs steady_ms) {
 // Takes a time that proved to be no moment out of the stretches.
 void RuleOut(const SharedTime& time, std::span<const LogCut> cuts) {
   time.stretches[0]->through_ms = time.steady_ms - 1;
+  if (cuts.size() < time.stretches.size()) {
+    Stretch& lacking = *time.stretches[cuts.size()];
+    if (FollowsLoss(*lacking.trail, lacking.first_part)) lacking.from_ms = time.steady_ms + 1;
+  }
   for (size_t log = 0; log < cuts.size(); ++log) {
     Stretch& stretch = *time.stretches[log];
     if (ShareRuler(*stretch.clock, cuts[log].kept.term)) continue;

@@ -54,7 +54,7 @@ class Player {
         route_{trail.log, kBackupAsSource, restoring.id},
         history_(trail.history) {
     for (Term& term : history_.terms) {
-      term.id = TermId{Mix(Raw(term.id) ^ Raw(restoring.id)) | 1};
+      term.id = IdLike(term.id, Mix(Raw(term.id) ^ Raw(restoring.id)));
       term.founder = restoring.id;
       term.tags = {kBackupAsSource};
     }

@@ -78,6 +78,9 @@ class Restorer {
     if (begun == nullptr) RequireNew(before);
     RoleChange change(site_);
     FoundPoint found = co_await FindRestorePoint(store_, contents_, wish, progress_);
+    if (const auto doubt = found.Doubt(); doubt && !options_.unfiltered) {
+      throw Error(Fault::kRefused, *doubt);
+    }
     if (options_.time.age) found.point.age_ms = *options_.time.age / 1ms;
     for (RestorePoint::Log& log : found.point.logs) {
       if (before.level < FormatLevel::kSafeguards) log.time_ms.reset();

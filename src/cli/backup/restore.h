@@ -14,6 +14,7 @@ struct BackupRestoreOptions {
   PastTime time;  // An age is by this machine's clock.
   bool ends = false;
   std::optional<LogRange> logs;
+  bool unfiltered = false;  // The operator knows that no cluster that was promoted had a filter.
 };
 
 struct BackupRestored {

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "cli/backup/default_point.h"
+#include "cli/backup/promotions.h"
 #include "log/format/date_cuts.h"
 #include "log/format/step_back.h"
 
@@ -130,6 +131,13 @@ FoundPoint AtEnds(const BackupSource& source, std::vector<Trail> trails) {
 }
 
 }  // namespace
+
+std::optional<std::string> FoundPoint::Doubt() const {
+  for (const Trail& trail : trails) {
+    if (auto doubt = DoubtAbout(trail, point.logs[Raw(trail.log)].end.position)) return doubt;
+  }
+  return std::nullopt;
+}
 
 Task<FoundPoint> FindRestorePoint(ObjectStore& store, const BackupContents& contents,
                                   RestoreWish wish, Transfer& progress) {

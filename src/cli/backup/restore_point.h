@@ -40,6 +40,9 @@ struct FoundPoint {
   RestorePoint point;
   std::vector<Trail> trails;         // By log.
   std::vector<WallMs> log_times_ms;  // Likewise: its own time at the point's date.
+
+  // Why it may be a state that never existed, as in cli/backup/promotions.h.
+  std::optional<std::string> Doubt() const;
 };
 
 // One moment is as in FindPastMoment. Throws kNotFound if the backup does not have it, and kRefused

@@ -57,6 +57,12 @@ Task<> RoundWriter::NoteWidening(ChainId chain, Position at) {
   widenings_[chain] = at;
 }
 
+Task<> RoundWriter::NoteChecked(ChainId chain, Reign reign) {
+  if (checked_.contains({chain, reign.stamp})) co_return;
+  co_await StoreCheck(store_, chain, reign.stamp);
+  checked_.emplace(chain, reign.stamp);
+}
+
 void RoundWriter::SendPack() {
   scope_.Spawn(Upload(round().stamp, PackName(round(), packs_++), std::exchange(pack_, {})));
 }
@@ -122,6 +128,7 @@ void RoundWriter::Learn(const BackupContents& news) {
   MergeChains(chains_, news.chains, round().logs);
   DropPruned(chains_, news.horizons);
   widenings_.insert(news.widenings.begin(), news.widenings.end());
+  checked_.insert(news.checked.begin(), news.checked.end());
   open_.covers.clear();
   for (const RoundId& other : news.rounds) {
     open_.round.stamp = std::max(round().stamp, other.stamp);

@@ -34,6 +34,8 @@ class RoundWriter {
 
   // Stores at once that the chain is among the Widenings, unless that is known.
   Task<> NoteWidening(ChainId chain, Position at);
+  // Likewise for the CheckedReigns.
+  Task<> NoteChecked(ChainId chain, Reign reign);
 
   // Ends the round, and yields the chains that the store then has.
   Task<Chains> Save();
@@ -54,6 +56,7 @@ class RoundWriter {
   LossFinder losses_{store_};
   Chains chains_;
   Widenings widenings_;
+  CheckedReigns checked_;
   BackupManifest open_;  // Without its chains.
   bool has_changed_ = false;
   Bytes pack_;

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "cli/backup/promotions.h"
 #include "cli/objects/sha256.h"
 #include "core/runtime/for_each.h"
 #include "log/format/date_cuts.h"
@@ -62,22 +63,6 @@ void Finish(Trail& trail) {
   trail.chain.dating = std::move(dated.dating);
 }
 
-// The entry at `widened_at` can have come only from the copy that was filtered before it.
-Position ExactThrough(const Trail& trail, Position widened_at,
-                      const std::map<RoundId, std::string>& sources) {
-  const auto last_of = [](const StoredPart& part) { return part.place.last.position; };
-  const auto widening = std::ranges::lower_bound(trail.entries, widened_at, {}, last_of);
-  // In an account from the former primary, no term begins there.
-  const bool has_it = trail.history.TimesAt(widened_at).first == widened_at;
-  if (widening == trail.entries.end() || !has_it) return UINT64_MAX;
-  const auto is_of_that_copy = [&](const StoredPart& part) {
-    return sources.at(part.round) == sources.at(widening->round);
-  };
-  if (std::ranges::any_of(trail.rows, is_of_that_copy)) return 0;
-  const auto first = std::ranges::find_if(trail.entries, is_of_that_copy);
-  return trail.Before(first - trail.entries.begin()).position;
-}
-
 }  // namespace
 
 std::vector<Trail> TrailsOf(const Chains& chains, LogRange logs) {
@@ -93,7 +78,7 @@ std::vector<Trail> TrailsOf(const Chains& chains, LogRange logs) {
 Task<std::vector<Trail>> FollowTrails(ObjectStore& store, const BackupContents& contents,
                                       std::vector<Trail> trails, Transfer& progress) {
   std::map<RoundId, std::vector<Trail*>> waiting;
-  std::map<RoundId, std::string> sources;
+  RoundSources sources;
   LogRange logs{UINT32_MAX, 0};
   RoundId oldest{UINT64_MAX};
   for (Trail& trail : trails) {
@@ -123,9 +108,7 @@ Task<std::vector<Trail>> FollowTrails(ObjectStore& store, const BackupContents& 
   for (Trail& trail : trails) {
     Finish(trail);
     trail.source = sources.at(trail.chain.latest);
-    const auto widening = contents.widenings.find({trail.log, trail.chain.began});
-    if (widening == contents.widenings.end()) continue;
-    trail.exact_through = ExactThrough(trail, widening->second, sources);
+    JudgePromotions(trail, contents, sources);
   }
   co_return trails;
 }

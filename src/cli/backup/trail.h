@@ -24,6 +24,12 @@ struct Trail {
   std::vector<StoredPart> entries;
   std::string source;                   // The cluster that its last part came from.
   Position exact_through = UINT64_MAX;  // Less only if it is among the Widenings.
+  // After this position it came from a cluster that was promoted, and may have been filtered.
+  struct Doubt {
+    Position after = 0;
+    std::string cluster;
+  };
+  std::optional<Doubt> doubt;
 
   bool Gives(LogPoint state) const {
     return state.position >= chain.base.ready.position && Has(state);

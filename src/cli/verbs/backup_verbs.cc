@@ -337,10 +337,13 @@ class BackupRestore : public BackupVerb {
             ->type_name("TIME");
     app.add_flag("--ends", ends_, "Keep all that was stored of each log, which is not one moment")
         ->excludes(at);
+    app.add_flag("--unfiltered", unfiltered_,
+                 "State that no promoted cluster had a filter, if the backup cannot show it");
   }
 
   int Run() override {
-    const BackupRestoreOptions options{at_ ? ParsePastTime(*at_) : PastTime{}, ends_, logs()};
+    const BackupRestoreOptions options{at_ ? ParsePastTime(*at_) : PastTime{}, ends_, logs(),
+                                       unfiltered_};
     const std::unique_ptr<ObjectStore> store = OpenStore();
     Admin admin(path_);
     const auto [point, left] = Watch(RestoreBackup(admin.site(), *store, options, progress()));
@@ -375,6 +378,7 @@ class BackupRestore : public BackupVerb {
   std::string path_;
   std::optional<std::string> at_;
   bool ends_ = false;
+  bool unfiltered_ = false;
 };
 
 const RegisterVerb<BackupRun> kBackupRun(

@@ -84,7 +84,7 @@ std::optional<LogCut> CutInRun(const History& history, Position last, const Run&
     const Term* term = history.At(std::max<Position>(kept.position, 1));
     if (term == nullptr || kept.time_ms > moment.time_ms) FailAsAbsent();
     const Term& next = history.TimesAt(kept.position + 1);
-    if (next.first == kept.position + 1 && next.follows_loss) FailAsAbsent();
+    if (history.HasLossAfter(kept.position)) FailAsAbsent();
     LogCut cut{.point = {kept.position, history.IdAt(kept.position)},
                .kept = {*term, kept.time_ms},
                .dropped = {next, entry->time_ms},

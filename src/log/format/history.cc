@@ -8,7 +8,29 @@ namespace {
 // Enough to tell a peer that is far behind from one on another history.
 constexpr size_t kTermsRemembered = 256;
 
+// An id that names a loss has its top bit set and its lowest clear. The position's lowest 24 bits
+// lie above that one, and the rest is random.
+constexpr uint64_t kTopBit = uint64_t{1} << 63;
+constexpr uint64_t kLossBits = kTopBit | ((uint64_t{1} << 25) - 1);
+
 }  // namespace
+
+TermId IdThatNamesLoss(Position after, uint64_t random) {
+  return IdLike(TermId{kTopBit | after << 1}, random);
+}
+
+TermId IdLike(TermId id, uint64_t random) {
+  const bool names_loss = (Raw(id) & (kTopBit | 1)) == kTopBit;
+  return TermId{names_loss ? (Raw(id) & kLossBits) | (random & ~kLossBits) : random | 1};
+}
+
+bool History::HasLossAfter(Position position) const {
+  const auto next = std::ranges::upper_bound(terms, position, {}, &Term::first);
+  if (next == terms.end() || next->first != position + 1) return false;
+  return std::any_of(next, terms.end(), [position](const Term& term) {
+    return IdLike(term.id, 0) == IdThatNamesLoss(position, 0);
+  });
+}
 
 const Term* History::At(Position position) const {
   const auto after = std::ranges::upper_bound(terms, position, {}, &Term::first);

@@ -24,9 +24,6 @@ struct Term {
   Gaps gaps;                  // All before its entries, as far as they were measured when it began.
   RulerId ruler{};            // By which its entries took their times, and waited to be shown.
   WallMs ruler_after_ms = 0;  // The time of the last entry before the log changed to that ruler.
-  // An operator gave up entries that came between the one before this term and its first. So the
-  // log's state at any time between those two is unknown, on every cluster that has the term.
-  Added<bool> follows_loss;
 
   // Earlier releases named no spell, and had one for a whole history.
   SpellId spell() const { return gaps.spell != SpellId{} ? gaps.spell : SpellId{Raw(founder)}; }
@@ -35,8 +32,15 @@ struct Term {
   // When an entry of this time was written.
   WallMs DateOf(WallMs time_ms) const { return time_ms - lead_ms + date_lead_ms; }
   HARBOR_FIELDS(first, id, founder, era, tags, stamp, lead_ms, date_lead_ms, doubted_ms, base,
-                retired, retired, gaps, ruler, ruler_after_ms, follows_loss);
+                retired, retired, gaps, ruler, ruler_after_ms);
 };
+
+// A term's id is random and odd, unless it *names a loss*: an operator gave up entries that came
+// between a position and the next. The log's state between those two is then unknown. The id says
+// so because every release stores, ships and backs it up unchanged, at any level.
+TermId IdThatNamesLoss(Position after, uint64_t random);
+// Another id, which names the same loss or none.
+TermId IdLike(TermId id, uint64_t random);
 
 // The terms of a log, oldest first. Two logs with one term at a position agree up to there.
 struct History {
@@ -55,6 +59,8 @@ struct History {
   TermId IdAt(Position position) const;
   // The last position of the term that `position` is in, in a log that ends at `last`.
   Position EndOfTerm(Position position, Position last) const;
+  // Whether entries were given up between this position and the next.
+  bool HasLossAfter(Position position) const;
 
   // Replaces any terms that start at or after it; those have no entries.
   void Add(Term term);

@@ -68,5 +68,14 @@ TEST(History, AForkIsUnknownOnlyBelowWhatEitherHasForgotten) {
   EXPECT_EQ(LatestFork(one, 20, History{{{9, TermId{12}, ClusterId{7}}}}, 30), 0);
 }
 
+TEST(History, AnyLaterTermMayNameALoss) {
+  History history{{{1, TermId{3}}, {10, IdLike({}, UINT64_MAX)}, {20, TermId{18}}}};
+  EXPECT_FALSE(history.HasLossAfter(9));
+  history.Add({30, IdLike(IdThatNamesLoss(9, UINT64_MAX), 12345)});
+  for (Position position = 0; position < 40; ++position) {
+    EXPECT_EQ(history.HasLossAfter(position), position == 9) << position;
+  }
+}
+
 }  // namespace
 }  // namespace harbor

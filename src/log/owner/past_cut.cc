@@ -61,7 +61,7 @@ Task<LogCut> Cut(OpenLog& open_log, LogMoment moment) {
     for (const RunPtr& run : runs) {
       std::optional<LogCut> cut = CutInRun(history, last, *run, moment, kept);
       if (!cut) continue;
-      // Until the cluster's level allows Term::follows_loss, only this shows such a gap.
+      // No term names a loss that 0.4.0 accepted, unless the cluster has been primary since.
       const bool ends_term = cut->dropped.term.first == kept.position + 1;
       if (ends_term && open_log.state().accepted_end == kept.position) FailAsAbsent();
       co_return std::move(*cut);

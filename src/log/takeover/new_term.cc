@@ -7,7 +7,7 @@ Term NewTerm(const Settings& settings, const History& history, Position last) {
   const Term& times = history.TimesAt(last);
   const bool replaces_one = !history.terms.empty() && history.terms.back().first == last + 1;
   return {.first = last + 1,
-          .id = TermId{Random() | 1},
+          .id = IdLike(replaces_one ? history.terms.back().id : TermId{}, Random()),
           .founder = before != nullptr ? before->founder : settings.founder(),
           .era = settings.era,
           .stamp = settings.followed.stamp,
@@ -18,8 +18,7 @@ Term NewTerm(const Settings& settings, const History& history, Position last) {
           .base = times.era == settings.era ? times.base : TimeBase{},
           .gaps = times.gaps,
           .ruler = times.ruler,
-          .ruler_after_ms = times.ruler_after_ms,
-          .follows_loss = replaces_one ? history.terms.back().follows_loss : Added<bool>{}};
+          .ruler_after_ms = times.ruler_after_ms};
 }
 
 bool IsPromotedUnfilled(const LogContext& context, const DirectoryState& state, Position last) {

@@ -113,6 +113,15 @@ Task<Writer> OpenWithTail(LogContext& context, Writer open, std::vector<LogStrip
   co_return open;
 }
 
+// Where this cluster went on after giving entries up, if no term says so yet. 0.4.0 named no loss.
+std::optional<Position> UnnamedLoss(const DirectoryState& state, Position last) {
+  if (!state.accepted_end || state.accepted_end == last) return state.accepted_end;
+  const Position after = *state.accepted_end;
+  const Term& next = state.history.TimesAt(after + 1);
+  const bool went_on = next.first == after + 1 && next.tags.empty();
+  return went_on && !state.history.HasLossAfter(after) ? state.accepted_end : std::nullopt;
+}
+
 // Brings the terms and settings of a log that ends at `last` up to date.
 void BeginEpoch(const LogContext& context, DirectoryState& state, Position last) {
   if (context.consent()) state.accepted_end = last;
@@ -124,9 +133,8 @@ void BeginEpoch(const LogContext& context, DirectoryState& state, Position last)
   if (latest.version > state.settings.version && !state.grant && may_bind) state.settings = latest;
   if (state.settings.TakesWrites() && IsWhole(state, last)) {
     Term term = NewTerm(state.settings, state.history, last);
-    if (state.accepted_end == last && state.settings.level >= FormatLevel::kSafeguards) {
-      term.follows_loss = true;
-    }
+    if (const auto after = UnnamedLoss(state, last))
+      term.id = IdThatNamesLoss(*after, Raw(term.id));
     state.AddTerm(term);
   }
 }

@@ -1,10 +1,9 @@
 // What a successful run covered stays in the default restore, whatever other runs do.
 
-#include <gtest/gtest-spi.h>
-
 #include "cli/backup/round_writer.h"
 #include "log/format/step_back.h"
 #include "testkit/simulator/backup_fixture.h"
+#include "testkit/simulator/lost_extents.h"
 
 namespace harbor::simulate {
 namespace {
@@ -112,6 +111,29 @@ TEST(CoveredWrites, TheyStayThoughAnotherAgentFinishesTheSameBaseLater) {
   run.ExpectRestored(written);
 }
 
+TEST(CoveredWrites, ATimeThatWasLostBeforeFinalizingIsNotRestored) {
+  Plan plan = WithNewSite(InOwnStripes(MakePlan(Topology::kAlone)));
+  plan.logs = 2;
+  plan.ceiling = FormatLevel{2};
+  Backups run(plan);
+  Site& primary = run.primary();
+  run.Change(primary);
+  run.Must(run.BackUpFrom(primary));
+  run.Checkpoint(primary);
+  const DirectoryState state = StateOf(run, primary);
+  const Backups::Mark lost = run.Change(primary);
+  Lose(primary, state.open->id);
+  primary.ledger(Scenario::kLog).Fork(Epoch{}, state.SealedEnd().position);
+  *Accept(run, primary, Scenario::kLog, AcceptedLoss::kTail);
+  const Backups::Mark after = run.Change(primary);
+  run.Must(run.BackUpFrom(primary));
+  ASSERT_EQ(run.ChainsOf(Scenario::kLog), 1);
+  run.ExpectEntriesOf(primary);
+  ASSERT_TRUE(FailedWith(run.Attempt(run.Restore({{lost.date_ms}})), Fault::kNotFound, "time"));
+  run.Must(run.Restore());
+  EXPECT_EQ(run.ValueAt(run.fresh()), after.value);
+}
+
 Plan WithFilteredDr() {
   Plan plan = WithNewSite();
   plan.sites[1].filter = {{"a"}};
@@ -154,18 +176,45 @@ Task<> GoOnRegardless(Backups& run) {
   co_await writer.Save();
 }
 
-// A filtered entry is stored just as a heartbeat is.
-TEST(OpenBug, AChainThatWentOnFromAFilteredCopyIsRestoredUntilARunHasSeenThat) {
-  Backups run(WithFilteredDr());
-  run.Must(run.BackUpFrom(run.primary()));
-  run.Change(run.primary());
+// Yields a change that the promoted DR made.
+Backups::Mark PromoteAndGoOn(Backups& run) {
+  run.RunFor(2s);
   PromoteDr(run);
+  const Backups::Mark latest = run.Change(run.dr());
   run.RunFor(3s);
   run.Must(GoOnRegardless(run));
-  const BackupContents contents = run.Contents();
-  const bool is_restored =
-      run.Attempt(FindRestorePoint(run.store, contents, {}, run.progress)).ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_restored), "is_restored");
+  return latest;
+}
+
+// A filtered entry is stored just as a heartbeat is.
+TEST(CoveredWrites, AChainThatWentOnFromAFilteredCopyIsRefusedThoughNoRunHasSeenThat) {
+  Backups run(WithFilteredDr());
+  run.Must(run.BackUpFrom(run.primary()));
+  const Backups::Mark exact = run.Change(run.primary());
+  run.Must(run.BackUpFrom(run.primary()));
+  const Backups::Mark filtered = run.Change(run.primary());
+  PromoteAndGoOn(run);
+  for (const auto& wish : {BackupRestoreOptions{}, {.ends = true}, {{filtered.date_ms}}}) {
+    EXPECT_TRUE(FailedWith(run.Attempt(run.Restore(wish)), Fault::kRefused, "dr had a filter"));
+  }
+  EXPECT_TRUE(FailedWith(run.Attempt(run.Verify()), Fault::kCorrupt, "dr had a filter"));
+  run.Must(run.Restore({{exact.date_ms}}));
+  EXPECT_EQ(run.ValueAt(run.fresh()), exact.value);
+}
+
+TEST(CoveredWrites, AChainThatWentOnFromAWholeCopyIsRestoredOnceAnythingShowsThat) {
+  for (const std::string_view proof : {"base", "earlier run", "later run", "operator"}) {
+    SCOPED_TRACE(proof);
+    Backups run;
+    run.Must(run.BackUpFrom(proof == "base" ? run.dr() : run.primary()));
+    run.RunFor(2s);
+    if (proof == "earlier run") run.Must(run.BackUp());
+    const Backups::Mark latest = PromoteAndGoOn(run);
+    if (proof == "later run") run.Must(run.BackUp());
+    run.ExpectEntriesOf(run.dr());
+    run.Must(run.Restore({.unfiltered = proof == "operator"}));
+    EXPECT_EQ(run.ValueAt(run.fresh()), latest.value);
+  }
 }
 
 TEST(CoveredWrites, AChainThatDidGoOnIsRefusedByNameOnceARunHasSeenThat) {

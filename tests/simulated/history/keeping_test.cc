@@ -266,9 +266,12 @@ TEST(KeepingHistory, ATimeWhoseEntriesWereGivenUpIsRefused) {
       EXPECT_EQ(cut(before).ok(), loss == AcceptedLoss::kTail);
       EXPECT_TRUE(run.Remembers(run.primary(), {after}));
       // Standbys and backups have only the terms to go by.
-      const std::vector<Term> terms = StateOf(run, run.primary()).history.terms;
-      const auto tells = [](const Term& term) { return term.follows_loss.has_value(); };
-      EXPECT_EQ(std::ranges::count_if(terms, tells), level == FormatLevel::kSafeguards ? 1 : 0);
+      const DirectoryState state = StateOf(run, run.primary());
+      EXPECT_TRUE(state.history.HasLossAfter(state.accepted_end.value()));
+      const auto tells = [&](const Term& term) {
+        return state.history.HasLossAfter(term.first - 1);
+      };
+      EXPECT_EQ(std::ranges::count_if(state.history.terms, tells), 1);
     }
   }
 }
