@@ -112,7 +112,8 @@ Task<BaseRows> AnswerReadBase(OpenLog& open_log, ReadBase request) {
 }
 
 Task<NewEntries> AnswerReadNewEntries(OpenLog& open_log, ReadNewEntries request) {
-  const Position last = open_log.context.unsure.SureThrough(co_await open_log.ConfirmLast());
+  const Position end = co_await open_log.ConfirmLast();
+  const Position last = open_log.context.unsure.SureThrough(end);
   RequireNoLess(open_log, request.so_far);
   // The backup may have come from a cluster that is a term or more ahead of this one.
   const bool may_lag =
@@ -120,6 +121,9 @@ Task<NewEntries> AnswerReadNewEntries(OpenLog& open_log, ReadNewEntries request)
   if (may_lag && request.after.position > open_log.entries.last()) FailAsBehind();
   RequireFollowsOn(open_log, request.after, request.so_far.filter);
   const Position next = request.after.position + 1;
+  if (next > last && last < end) {
+    Fail(Fault::kUnavailable, "its last entries are on too few disks; start more of its nodes");
+  }
   if (next > last) co_return NewEntries{.last = last};
 
   const auto turn = co_await open_log.context.node->past_reads.Take();

@@ -22,7 +22,8 @@ class Agent {
   // The site's view must have been read.
   Agent(Site& site, ObjectStore& store, uint64_t hold, const BackupOptions& options,
         Transfer& progress)
-      : logs_(RangeAmong(options.logs, site.settings().logs)),
+      : site_(site),
+        logs_(RangeAmong(options.logs, site.settings().logs)),
         has_all_logs_(logs_.size() == site.settings().logs),
         every_(options.every.value_or(std::max<Duration>(10s, 10s * site.settings().logs / 128))),
         new_base_after_(options.new_base_after),
@@ -104,7 +105,10 @@ class Agent {
     // Bases go on beside the entries.
     progress_.Count(before.counted, is_base ? 0 : before.total)(before.done);
     const auto failed = std::ranges::find_if_not(outcomes, &Result<>::ok);
-    co_return failed == outcomes.end() ? Done{} : *failed;
+    if (failed == outcomes.end()) co_return Done{};
+    // Calls that have no patience never look for a log's new owner.
+    std::ignore = co_await Try(site_.Refresh());
+    co_return *failed;
   }
 
   Task<Result<>> CopyEntries() {
@@ -202,6 +206,7 @@ class Agent {
     }
   }
 
+  Site& site_;
   const LogRange logs_;
   const bool has_all_logs_;
   const Duration every_;

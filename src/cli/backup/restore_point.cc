@@ -116,6 +116,18 @@ Task<BackupContents> WithAllDated(ObjectStore& store, BackupContents contents, T
   co_return contents;
 }
 
+// A lagging standby may have given the new base, which then never overtakes the broken chain.
+BackupContents WithoutReplacedBreaks(BackupContents contents) {
+  for (const auto& [log, began] : contents.broken) {
+    const auto own = contents.chains.find(log);
+    if (own == contents.chains.end()) continue;
+    const auto is_whole = [](const auto& later) { return later.second.IsWhole(); };
+    if (std::any_of(own->second.upper_bound(began), own->second.end(), is_whole))
+      own->second.erase(began);
+  }
+  return contents;
+}
+
 FoundPoint AtEnds(const BackupSource& source, std::vector<Trail> trails) {
   FoundPoint found{{source, INT64_MAX, /*is_one_moment=*/false}};
   for (const Trail& trail : trails) {
@@ -149,7 +161,10 @@ Task<FoundPoint> FindRestorePoint(ObjectStore& store, const BackupContents& cont
     const BackupContents dated = co_await WithAllDated(store, contents, progress);
     co_return co_await AtDate(store, dated, *wish.date_ms, progress);
   }
-  if (wish.ends) co_return AtEnds(source, co_await FollowFurthest(store, contents, progress));
+  if (wish.ends) {
+    const BackupContents sound = WithoutReplacedBreaks(contents);
+    co_return AtEnds(source, co_await FollowFurthest(store, sound, progress));
+  }
   DefaultPoint latest = co_await FindDefaultPoint(store, contents, progress);
   if (latest.cuts.empty()) co_return AtEnds(source, std::move(latest.trails));
   FoundPoint found{{source, latest.cuts[0].date_ms()}};

@@ -134,6 +134,32 @@ TEST(CoveredWrites, ATimeThatWasLostBeforeFinalizingIsNotRestored) {
   EXPECT_EQ(run.ValueAt(run.fresh()), after.value);
 }
 
+TEST(CoveredWrites, AFollowerGoesOnAfterItsSiteWasOffForLong) {
+  Backups run;
+  run.commands.Spawn(run.Follow({.every = 10s}));
+  run.RunFor(25s);
+  CutPower(AllOf(run.dr()));
+  run.RunFor(2min);
+  run.dr().BootStopped();
+  const std::vector<Position> written = run.WriteToAll();
+  run.RunFor(1min);
+  run.Must(run.Restore());
+  run.ExpectRestored(written);
+}
+
+TEST(CoveredWrites, TheEndsOfAStoppedStandbyStandInForAFurtherChainThatIsBroken) {
+  Backups run;
+  const std::vector<Position> written = run.WriteToAll();
+  run.world().fabric().Cut("primary", "dr");
+  run.RunFor(5s);
+  run.Must(run.BackUpFrom(run.primary()));
+  std::erase_if(run.store.objects,
+                [](const auto& one) { return one.first.starts_with(kPackFolder); });
+  EXPECT_FALSE(run.Attempt(run.BackUp()).ok());
+  run.Must(run.Restore({.ends = true}));
+  run.ExpectRestored(written);
+}
+
 Plan WithFilteredDr() {
   Plan plan = WithNewSite();
   plan.sites[1].filter = {{"a"}};
