@@ -113,6 +113,25 @@ def test_a_transaction_that_only_rows_tell_of_is_left_out_whole(start_pair, tmp_
         pair.assert_holds("dr", {"{bank}alice": b"99", "{bank}bob": b"100", "other": b"1"})
 
 
+def test_a_trimmed_transaction_that_later_entries_hide_is_left_out_whole(start_pair, tmp_path):
+    pair = start_pair(dr=14, link_rtt_ms=2, settings={"primary:log.retention": "0"})
+    old, new, export = pair.client("primary"), pair.client("dr"), tmp_path / "lost.jsonl"
+    old.call("MSET", "{bank}alice", 100, "{bank}bob", 100)
+    pair.wait_mirrored()
+    pair.link("--cut")
+    old.call("MSET", "{bank}alice", 70, "{bank}bob", 130)
+    pair.run("primary", "peer", "remove", "dr")
+    pair.run("primary", "checkpoint")
+    old.pipeline([("INCR", "{bank}alice"), ("INCR", "{bank}bob")])
+    pair.run("dr", "promote", "--yes", "--force")
+    new.call("DECR", "{bank}alice")
+    pair.link("--heal")
+    pair.run("primary", "rejoin", "--from", "dr", "--export", export, "--reseed")
+    export.write_text(export.read_text().replace(',"trimmed":true', ""))  # As 0.4.0 wrote it.
+    pair.run("dr", "replay", export, "--yes")
+    pair.assert_holds("dr", {"{bank}alice": b"99", "{bank}bob": b"100"})
+
+
 def test_a_lowered_id_and_the_largest_count_of_deliveries_are_replayed(start_pair, tmp_path):
     pair, export = start_pair(dr=14, link_rtt_ms=2), tmp_path / "lost.jsonl"
     old, new, most = pair.client("primary"), pair.client("dr"), 2**63 - 1

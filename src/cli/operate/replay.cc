@@ -11,6 +11,7 @@
 #include "cli/operate/row_export.h"
 #include "cli/operate/slot_writes.h"
 #include "core/base/checksum.h"
+#include "core/base/hash_tag.h"
 #include "core/base/slots.h"
 #include "core/base/varint.h"
 #include "log/format/held_keys.h"
@@ -53,10 +54,12 @@ class LogReplay {
                "line {} has a key that is not in log {} of {}, so it is another cluster's",
                writes_[i].lines.front(), Raw(log.id), primary.name());
         }
+        if (log.may_be_trimmed) by_tag_[Bytes(HashTagOf(key))].push_back(i);
         KeyWrites& of_key = keys_[key];
         of_key.writes.push_back(i);
         of_key.has_rows = writes_[i].is_rows;
       }
+      if (log.may_be_trimmed) tied_[SlotOf(writes_[i].effects.at(0).key)].push_back(i);
       marks_.push_back(MarkOf(writes_[i], log.fork.value_or(LogPoint())));
       by_mark_[marks_.back()] = i;
     }
@@ -87,7 +90,7 @@ class LogReplay {
         ++next;
         continue;
       }
-      co_await feed_->CatchUp();
+      co_await CatchUp();
       WithholdConflicts();
       BlockDependents();
       std::vector<size_t> sent;
@@ -155,16 +158,35 @@ class LogReplay {
     DateByFork(writes_, dating_);
     borrowers_ = ProlongDeadlines(writes_, -at_fork.Date());
     ListChanges request{log_.id, {*log_.fork}, *held};
+    if (log_.may_be_trimmed) {
+      all_keys_.emplace(primary_, primary_, request, std::bind_front(&LogReplay::NoteTags, this));
+    }
     for (const auto& [key, writes] : keys_) {
       request.key_sums.push_back(Crc32c(key));
     }
     std::ranges::sort(request.key_sums);
     feed_.emplace(primary_, primary_, std::move(request),
                   std::bind_front(&LogReplay::ReadPage, this));
-    Result<> read = co_await Try(feed_->CatchUp());
+    Result<> read = co_await Try(CatchUp());
     if (read.Is(Fault::kNotFound)) co_return std::nullopt;
     *read;
     co_return held;
+  }
+
+  Task<> CatchUp() {
+    // In this order, so that the marks are known of all entries whose keys have been noted.
+    if (all_keys_) co_await all_keys_->CatchUp();
+    co_await feed_->CatchUp();
+  }
+
+  // A trimmed transaction may have written a key that the export lacks, since both sites deleted or
+  // wrote it.
+  void NoteTags(const KeyChanges& page) {
+    for (const Bytes& key : page.keys) {
+      const auto tag = by_tag_.find(HashTagOf(key));
+      if (tag == by_tag_.end() || keys_.contains(key)) continue;
+      std::ranges::copy(std::exchange(tag->second, {}), std::back_inserter(conflicting_));
+    }
   }
 
   void Withhold(size_t index, Fate fate) {
@@ -187,6 +209,11 @@ class LogReplay {
         Withhold(borrowed.write, Fate::kBlocked);
       }
       for (const ExportedEffect& effect : writes_[index].effects) {
+        if (const auto slot = tied_.extract(SlotOf(effect.key))) {
+          for (const size_t other : slot.mapped()) {
+            Withhold(other, Fate::kBlocked);
+          }
+        }
         // A key has rows if its entries do not tell all, so neither is right without the other.
         auto& [writes, has_rows, is_taken] = keys_.at(effect.key);
         for (; !writes.empty() && (has_rows || writes.back() >= index); writes.pop_back()) {
@@ -236,16 +263,21 @@ class LogReplay {
   // These two are by write.
   std::vector<Bytes> marks_;
   std::vector<std::vector<BorrowedDeadline>> borrowers_;  // As ProlongDeadlines yields them.
+  std::map<uint16_t, std::vector<size_t>> tied_;  // By slot, writes that stand or fall together.
   std::vector<size_t> conflicting_;
   std::vector<size_t> newly_withheld_;
   Dating dating_;
   std::optional<ChangeFeed> feed_;
+  std::optional<ChangeFeed> all_keys_;
+  std::map<Bytes, std::vector<size_t>, std::less<>> by_tag_;
 };
 
 // Stands in for a trimmed log.
 class JoinedLog {
  public:
-  explicit JoinedLog(LostLog& original) : original_(original), log_{original.id, original.fork} {
+  explicit JoinedLog(LostLog& original)
+      : original_(original),
+        log_{.id = original.id, .fork = original.fork, .may_be_trimmed = true} {
     for (SlotWrite& write : JoinBySlot(original.writes)) {
       log_.writes.push_back(std::move(write.whole));
       parts_.push_back(std::move(write.parts));
@@ -272,6 +304,16 @@ class JoinedLog {
   std::vector<std::vector<size_t>> parts_;  // By write.
 };
 
+// 0.4.0 joined nothing, so what it replayed has the marks of the single writes.
+Task<> FindReplayedUnjoined(Site& primary, LostLog& log) {
+  LostLog trial = log;
+  LogReplay replay(primary, trial);
+  co_await replay.Plan();
+  for (size_t i = 0; i < log.writes.size(); ++i) {
+    if (trial.writes[i].is_there()) log.writes[i].fate = Fate::kPresent;
+  }
+}
+
 }  // namespace
 
 Task<> Replay(Site& primary, std::span<LostLog> logs, std::function<bool()> proceed,
@@ -285,6 +327,9 @@ Task<> Replay(Site& primary, std::span<LostLog> logs, std::function<bool()> proc
   const auto plan = [&](size_t i) { return replays[i].Plan(); };
   for (Result<>& planned : co_await ForEach<void>(logs.size(), Site::kParallel, plan)) {
     *planned;
+  }
+  for (LostLog& log : logs) {
+    if (log.is_trimmed) co_await FindReplayedUnjoined(primary, log);
   }
   std::ranges::for_each(joined, &JoinedLog::PassOnFates);
   if (!proceed()) co_return;

@@ -47,6 +47,8 @@ struct LostLog {
   std::optional<LogPoint> fork;
   std::vector<LostWrite> writes;  // Entries in order, and then rows.
   bool is_trimmed = false;        // Its entries are not all of its lost writes. See JoinBySlot.
+  // An export of 0.4.0 may not show that. A write that is withheld then blocks all of its slot.
+  bool may_be_trimmed = false;
 };
 
 // Gives a fate to each write that is not to be made, and writes nothing. Then, if `proceed` says

@@ -32,6 +32,8 @@ class NetChange {
       if (!IsPatch(effect.kind)) string_.clear();
       string_.push_back(std::move(effect));
     } else if (effect.IsHeader()) {
+      // No entry deletes a string that has expired.
+      if (!IsDelete(effect.kind) && !string_.empty()) string_ = {{kDeleteString, effect.key}};
       header_ = std::move(effect);
     } else if (traits.op != RowOp::kDeletePrefix) {
       const MemberName name = NameOf(effect);

@@ -211,7 +211,7 @@ void ExportFile::Add(LogId log, Position position, const Entry& entry) {
   }
   if (copies_.contains(log)) line["certain"] = false;
   if (forks_.contains(log)) line["fork"] = TextOf(forks_.at(log));
-  if (incomplete_.contains(log)) line["trimmed"] = true;
+  line["trimmed"] = incomplete_.contains(log);
   Write(line);
 }
 

@@ -15,6 +15,13 @@ struct LinesOfLog {
   std::map<std::pair<WallMs, Position>, LostWrite> entries;
   std::map<Bytes, LostWrite> rows;  // By key.
   bool is_marked_trimmed = false;
+  bool is_marked_whole = false;
+
+  // What lies between the fork and the first entry may be heartbeats, or writes that were trimmed.
+  bool MayBeTrimmed() const {
+    return !is_marked_whole && fork && !entries.empty() &&
+           entries.begin()->second.position > fork->position + 1;
+  }
 
   // 0.4.0 marked no line. But a log that is whole has rows only of what its entries amend.
   bool IsTrimmed() const {
@@ -38,7 +45,8 @@ struct LinesOfLog {
     ExportedEffects effects = ParseEffects(line.at("effects"));
     if (effects.empty()) Fail(Fault::kInvalid, "it has no effects");
     const bool is_row = line.contains("row");
-    is_marked_trimmed |= line.contains("trimmed");
+    is_marked_trimmed |= line.value("trimmed", false);
+    is_marked_whole |= !line.value("trimmed", true);
     const auto time_ms = line.at("time_ms").get<WallMs>();
     const auto position = line.at("position").get<Position>();
     if (time_ms < 0 || time_ms > INT64_MAX / 2) Fail(Fault::kInvalid, "its time_ms is bad");
@@ -88,7 +96,8 @@ std::vector<LostLog> ReadExport(const std::filesystem::path& path) {
   }
   std::vector<LostLog> logs;
   for (auto& [id, of_log] : lines) {
-    LostLog& log = logs.emplace_back(LostLog{.id = id, .is_trimmed = of_log.IsTrimmed()});
+    LostLog& log = logs.emplace_back(LostLog{
+        .id = id, .is_trimmed = of_log.IsTrimmed(), .may_be_trimmed = of_log.MayBeTrimmed()});
     if (of_log.fork) log.fork = {of_log.fork->position, of_log.fork->term};
     for (auto& [place, write] : of_log.entries) {
       log.writes.push_back(std::move(write));

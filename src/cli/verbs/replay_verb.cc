@@ -35,11 +35,16 @@ class ReplayVerb : public Verb {
         ->type_name("FILE")
         ->required();
     app.add_flag("--dry-run", dry_run_, "Show the plan and change nothing");
+    app.add_flag("--untrimmed", untrimmed_,
+                 "State that an export of 0.4.0 is not from `rejoin --reseed`");
     app.add_flag("--yes", yes_, "Confirm the plan");
   }
 
   int Run() override {
     logs_ = ReadExport(export_path_);
+    for (LostLog& log : logs_) {
+      log.may_be_trimmed &= !untrimmed_;
+    }
     Admin admin(path_);
     const bool writes = yes_ && !dry_run_;
     auto progress = std::make_unique<Progress>("replay");
@@ -118,6 +123,7 @@ class ReplayVerb : public Verb {
   std::string export_path_;
   bool json_ = false;
   bool dry_run_ = false;
+  bool untrimmed_ = false;
   bool yes_ = false;
   std::vector<LostLog> logs_;
 };

@@ -4,6 +4,8 @@
 #include <boost/crc.hpp>
 #include <utility>
 
+#include "core/base/hash_tag.h"
+
 namespace harbor {
 namespace {
 
@@ -41,11 +43,6 @@ uint16_t Crc16(BytesView bytes) {
 
 }  // namespace
 
-uint16_t SlotOf(BytesView key) {
-  const size_t open = key.find('{');
-  const size_t close = open == BytesView::npos ? open : key.find('}', open);
-  if (close != BytesView::npos && close > open + 1) key = key.substr(open + 1, close - open - 1);
-  return Crc16(key) % kSlots;
-}
+uint16_t SlotOf(BytesView key) { return Crc16(HashTagOf(key)) % kSlots; }
 
 }  // namespace harbor
