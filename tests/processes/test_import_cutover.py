@@ -198,3 +198,25 @@ def test_a_source_that_cannot_save_its_data_is_followed(target, servers):
     wait_until(lambda: info(source, "rdb_last_bgsave_status") == "err")
     target.run(source, *CUTOVER)
     target.assert_same_as(source)
+
+
+@pytest.mark.parametrize("fate", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "stopped"])
+def test_an_import_that_halts_in_its_pause_keeps_no_source_closed(target, servers, fate):
+    source, halted = servers.start("redis"), []
+
+    def halt_once_closed(data):
+        if not halted and is_closed(source):
+            halted.append(fate)
+            target.running.send_signal(fate)
+        return data
+
+    with Relay(source, halt_once_closed) as relay:
+        target.launch(relay.address, "--cutover", "--pause", "8s")
+        wait_until(lambda: "has been reopened" in target.log.read_text(), "the reopening")
+        assert not is_closed(source)
+        call(source, "CLIENT", "UNPAUSE")
+        call(source, "SET", "payment", 1)
+        if fate == signal.SIGSTOP:
+            target.end(signal.SIGCONT)
+            assert is_closed(source)
+            target.assert_same_as(source)

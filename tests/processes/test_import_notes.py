@@ -131,3 +131,28 @@ def test_notes_that_were_left_at_the_other_site_are_asked_for(start_pair, server
     pair.run("dr", "switchover", "--to", "primary")
     stale.rename(pair.dir / "primary-imports")
     assert "no notes of them were found" in pair.run("primary", *command, expect=1).stderr
+
+
+def test_an_unfinished_import_does_not_go_on_without_its_notes(target, servers, tmp_path):
+    source = servers.start("redis")
+    call(source, "MSET", *VOUCHERS)
+    abandon_import(target, source)
+    call(source, "DEL", *VOUCHERS[::2])
+    elsewhere = shutil.move(target.site.dir / "target-imports", tmp_path / "elsewhere")
+    assert "did not finish" in target.run(source, expect=1)
+    target.run(source, "--notes", elsewhere)
+    target.assert_same_as(source)
+    target.client.call("SET", "own", 1)
+    target.run(source)
+
+
+def test_a_second_source_at_one_address_is_not_taken_for_the_first(target, servers, tmp_path):
+    source = servers.start("redis")
+    call(source, "SET", "user", 1)
+    target.run(source)
+    servers.restart(source)
+    call(source, "FLUSHALL")
+    call(source, "SET", "order", 1)
+    assert "another server at this address" in target.run(source, "--replace", expect=1)
+    target.run(source, "--replace", "--notes", tmp_path / "orders")
+    assert target.client.call("GET", "user") == b"1"

@@ -176,3 +176,24 @@ def test_a_user_who_would_not_hear_of_all_keys_cannot_follow(target, servers, tm
         assert "may not read" in target.run(f"mover@{relay.address}", *options, expect=1)
         call(source, "ACL", "SETUSER", "mover", "%R~*")
         target.run(f"mover@{relay.address}", *options)
+
+
+@pytest.mark.parametrize("add, has_scripts", [
+    ("'RPUSH', 'k'", True), ("'RPUSH', 'k'", False), ("'XADD', 'k', '*', 'body'", True)])
+def test_a_run_of_very_large_elements_causes_no_eviction(target, servers, add, has_scripts):
+    source = servers.start("redis", "--maxmemory-policy", "allkeys-lru")
+    for count, value in ((1000, "x"), (12, "x" * 2 * MIB), (1000, "x")):
+        call(source, "EVAL", f"for i = 1, {count} do redis.call({add}, ARGV[1]) end", 0, value)
+    if not has_scripts:
+        call(source, "ACL", "SETUSER", "default", "-@scripting")
+    leave_free(source, 8 * MIB)
+    target.run(source)
+    assert info(source, "evicted_keys") == "0"
+
+
+def test_an_element_that_cannot_fit_is_named(target, servers):
+    source = servers.start("redis", "--maxmemory-policy", "allkeys-lru")
+    call(source, "HSET", "k", "f", "x" * 12 * MIB)
+    leave_free(source, 4 * MIB)
+    assert "too little free memory" in target.run(source, expect=1)
+    assert info(source, "evicted_keys") == "0"

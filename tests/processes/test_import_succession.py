@@ -8,7 +8,7 @@ import pytest
 from harness import Connection, ReplyError, wait_until
 from harness.failovers import Watched
 from harness.imports import CUTOVER, follow, is_closed
-from harness.sources import call, info
+from harness.sources import call, info, make_replica
 
 
 def test_a_primary_whose_replica_has_taken_over_is_not_closed(target, servers):
@@ -90,3 +90,40 @@ def test_the_source_stays_closed_after_a_failover_or_a_restart(target, servers):
     for server in (replica, saved):
         with pytest.raises(ReplyError, match="NOREPLICAS"):
             call(server, "SET", "late", 1)
+
+
+@pytest.mark.xfail(strict=True, reason="a server with no file keeps no setting")
+def test_a_source_with_no_file_stays_closed_after_a_restart(target, servers):
+    source = servers.start("redis")
+    target.run(source, *CUTOVER)
+    servers.restart(source)
+    assert is_closed(source)
+
+
+@pytest.mark.parametrize("hindrance", ["no PUBSUB", "locked, and a replica left", "cut off"])
+def test_a_replaced_primary_is_not_closed_though_no_sentinel_is_asked(target, servers, hindrance):
+    source = Watched(servers)
+    source.prepare()
+    wait_until(lambda: b"cmdstat_publish" in call(source.leader, "INFO", "commandstats"))
+    call(source.leader, "ACL", "SETUSER", "default", "-slaveof", "-replicaof")
+    source.promote()
+    wait_until(lambda: len(call(source.leader, "CLIENT", "LIST", "TYPE", "pubsub")) > 0)
+    if hindrance == "no PUBSUB":
+        call(source.leader, "ACL", "SETUSER", "default", "-pubsub")
+    elif hindrance == "cut off":
+        servers.kill(source.sentinel)
+    else:
+        call(source.sentinel, "ACL", "SETUSER", "default", ">secret")
+        make_replica(servers.start("redis"), of=source.leader)
+    target.launch(source.leader, *CUTOVER)
+    target.wait_for("Sentinel")
+    assert not is_closed(source.leader)
+
+
+def test_the_operator_can_speak_for_sentinels_that_are_gone(target, servers):
+    source = Watched(servers)
+    wait_until(lambda: b"cmdstat_publish" in call(source.leader, "INFO", "commandstats"))
+    for server in (source.sentinel, source.replica):
+        servers.kill(server)
+    target.run(source.leader, *CUTOVER, "--is-primary")
+    assert is_closed(source.leader)

@@ -18,7 +18,7 @@ class Cutover {
 
   // Yields false if the pause was too short.
   bool Try() {
-    console_.say("Closing the source. If this command is killed now, reopen it: " + HowToReopen());
+    console_.say("Closing the source. If this machine fails now, reopen it: " + HowToReopen());
     const Instant start = load::Now();
     try {
       if (!CloseAndProve()) {
@@ -37,7 +37,7 @@ class Cutover {
 
  private:
   bool CloseAndProve() {
-    gate_.Pause(pause_);
+    gate_.Pause(pause_, tries_.watchdog);
     std::ranges::move(session_.CopyChanges(), std::back_inserter(read_in_pauses_));
     if (!gate_.Close()) return false;
     std::ranges::move(session_.CatchUp(), std::back_inserter(read_in_pauses_));

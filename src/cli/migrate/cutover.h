@@ -13,6 +13,7 @@ namespace harbor::migrate {
 
 // What one session's cutover leaves to the next.
 struct CutoverTries {
+  std::vector<std::string> watchdog;  // The arguments that start one.
   int pauses_left = 3;
   // For servers that went out of reach while they were closed, by address.
   std::map<std::string, load::Command> owed_reopenings;

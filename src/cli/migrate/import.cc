@@ -27,7 +27,8 @@ class Importer {
         target_(target),
         tally_(tally),
         console_(console),
-        succession_(options_.source.credentials) {}
+        succession_(options_.source.credentials, options_.is_primary),
+        tries_{options_.watchdog} {}
 
   void Run() try { RunSessions(); } catch (const Error&) {
     SendOwedReopenings();
@@ -50,7 +51,8 @@ class Importer {
         target_.RequireUnchanged();
         Source source(LocateSource(), room_, [this] { return target_.Date(); });
         opened_at = load::Now();
-        return RunSession(source);
+        RunSession(source);
+        return target_.NoteFinished();
       } catch (const Error& error) {
         if (!IsOutage(error.fault()) || tries_.pauses_left == 0 || console_.wants_stop()) throw;
         const bool had_worked = opened_at && load::Now() - *opened_at > kLongestOutage;

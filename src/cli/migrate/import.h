@@ -18,7 +18,9 @@ struct ImportOptions {
   NotesPlace notes;
   bool allows_evictions = false;
   bool may_replace = false;
-  Duration pause{};  // The longest for which a cutover may hold the source's writes.
+  Duration pause{};         // The longest for which a cutover may hold the source's writes.
+  bool is_primary = false;  // See Succession.
+  std::vector<std::string> watchdog;  // The arguments that start a Watchdog.
 };
 
 // How an import and its operator hear of each other, on the import's thread.

@@ -5,6 +5,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "cli/migrate/measured_read.h"
 #include "core/base/slots.h"
 
 namespace harbor::migrate {
@@ -15,6 +16,8 @@ using load::Reply;
 constexpr size_t kShortStringBytes = 16 * kKiB;
 constexpr size_t kPageBytes = 512 * kKiB;
 constexpr size_t kLargeElementBytes = kMiB;
+// A collection with fewer has so few elements that MEMORY USAGE has looked at them all.
+constexpr size_t kSurelySmallBytes = 8 * kKiB;
 constexpr size_t kMostCompression = 90;  // Of LZF.
 constexpr size_t kMostPageElements = 4096;
 constexpr int kMostBeginnings = 30;
@@ -142,8 +145,14 @@ Question KeyPager::Next() const {
       return {slot_, {"XINFO", "GROUPS", key()}};
     case Step::kCount:
       return {slot_, {CommandToCount(part_.type), key()}};
-    case Step::kElements:
-      return NextElements();
+    case Step::kElements: {
+      Bytes command;
+      const size_t most_bytes = std::min(ExpectedBytes(), PageBytes()) * 2;
+      paging_->is_measuring = MeasuresPage();
+      load::AppendCommand(
+          command, paging_->is_measuring ? Measured(NextElements(), most_bytes) : NextElements());
+      return {slot_, std::move(command)};
+    }
     case Step::kElementDeadlines: {
       const bool is_set = part_.type == KeyType::kSet;
       load::Command words = {is_set ? "SPEXPIRETIME" : "HPEXPIRETIME", key(),
@@ -165,25 +174,52 @@ Question KeyPager::Next() const {
   }
 }
 
-Question KeyPager::NextElements() const {
+bool KeyPager::MayOverflow() const {
+  const size_t free = source_->room().free();
+  // Only an ordered collection's size is more than a sample's.
+  if (IsOrdered()) return paging_->unread_bytes > std::max(free / 2, kSurelySmallBytes);
+  return paging_->unread_bytes > kSurelySmallBytes && free / 2 < Room::kReaders * kMaxValueBytes;
+}
+
+bool KeyPager::MeasuresPage() const {
+  return paging_->may_measure && paging_->measured_bytes == 0 && MayOverflow();
+}
+
+void KeyPager::HearOversize(size_t bytes) {
+  if (bytes <= std::max(source_->room().free() / 2, kPageBytes)) {
+    next_bytes_ = paging_->measured_bytes = bytes;
+  } else if (std::exchange(paging_->count, 1) == 1) {
+    failure_ =
+        fmt::format("the source has too little free memory to send {} bytes of it at once", bytes);
+  }
+}
+
+load::Command KeyPager::NextElements() const {
   const std::string count = std::to_string(paging_->count);
   if (part_.type == KeyType::kStream) {
-    return {slot_, {"XRANGE", key(), paging_->from.Text(), "+", "COUNT", count}};
+    return {"XRANGE", key(), paging_->from.Text(), "+", "COUNT", count};
   }
   if (part_.type == KeyType::kList) {
     const uint64_t first = paging_->elements;
-    return {slot_,
-            {"LRANGE", key(), std::to_string(first), std::to_string(first + paging_->count - 1)}};
+    return {"LRANGE", key(), std::to_string(first), std::to_string(first + paging_->count - 1)};
   }
   const BytesView scan = part_.type == KeyType::kHash  ? "HSCAN"
                          : part_.type == KeyType::kSet ? "SSCAN"
                                                        : "ZSCAN";
-  return {slot_, {scan, key(), paging_->cursor, "COUNT", count}};
+  return {Bytes(scan), key(), paging_->cursor, "COUNT", count};
 }
 
 void KeyPager::HearNext(Reply reply) {
   if (step_ == Step::kSize) return HearSize(reply);
+  if (paging_ && std::exchange(paging_->is_measuring, false) && reply.IsError()) {
+    // If it was not the script that was refused, the plain command gets the error too.
+    paging_->may_measure = false;
+    paging_->count = 1;
+    return;
+  }
   if (reply.IsError()) return HearError(reply);
+  if (step_ == Step::kElements && reply.Is(Reply::Kind::kInteger))
+    return HearOversize(reply.integer);
   if (step_ == Step::kType) return HearType(reply.text);
   if (step_ == Step::kDeadline) return HearDeadline(reply.AsInteger());
   if (step_ == Step::kStreamState) return HearStreamState(reply);
@@ -218,6 +254,7 @@ void KeyPager::HearNext(Reply reply) {
 // Nothing tells the size of the next elements, so pages start small. They are taken to be like the
 // last, or like the average of the rest if that is larger.
 void KeyPager::ChooseNextPage(size_t last_bytes) {
+  paging_->measured_bytes = 0;
   const bool knows_rest = paging_->all_elements > paging_->elements;
   const size_t average =
       knows_rest ? paging_->unread_bytes / (paging_->all_elements - paging_->elements) : 0;
@@ -225,7 +262,9 @@ void KeyPager::ChooseNextPage(size_t last_bytes) {
   paging_->count = std::min({8 * paging_->count, PageBytes() / bytes_each + 1, kMostPageElements});
   // A scan mixes large elements among the others, but here they may all come next.
   if (const size_t free = source_->room().free(); IsOrdered() && paging_->unread_bytes > free / 2)
-    paging_->count = std::min(paging_->count, free / kLargeElementBytes + 1);
+    paging_->count =
+        std::min(paging_->count,
+                 free / (paging_->may_measure ? kLargeElementBytes : 2 * kMaxValueBytes) + 1);
   next_bytes_ = bytes_each * paging_->count;
 }
 

@@ -64,6 +64,9 @@ class KeyPager {
     size_t unread_bytes = 0;            // Likewise. They may all be in the next element.
     std::unordered_set<NameHash> seen;  // A scan may repeat names.
     load::Command names;                // Of the last page, if they can have deadlines.
+    bool may_measure = true;            // The source has refused no script.
+    bool is_measuring = false;          // The last question was one.
+    size_t measured_bytes = 0;          // Of the next page, if a script has told that.
     MessageId from;
     std::vector<Bytes> groups;  // Whose pending messages are yet to be read.
   };
@@ -76,7 +79,11 @@ class KeyPager {
   bool AsksDeadlineToo() const;
   size_t PageBytes() const;
   Question Next() const;
-  Question NextElements() const;
+  // Whether the next page might not fit the source's free memory.
+  bool MayOverflow() const;
+  bool MeasuresPage() const;
+  load::Command NextElements() const;
+  void HearOversize(size_t bytes);
   void HearNext(load::Reply reply);
   void HearError(const load::Reply& reply);
   void HearType(BytesView name);

@@ -86,13 +86,42 @@ std::optional<Bytes> FindSharedKey(Source& source, Target& target) {
   return shared;
 }
 
+bool IsEmpty(Target& target) {
+  bool is_empty = true;
+  target.ListKeys([&](const std::vector<Bytes>& keys) { return is_empty = keys.empty(); });
+  return is_empty;
+}
+
+// Without its notes, this run would keep the keys that the source has deleted since that one.
+void RequireNoneUnfinished(const fs::path& own, Source& source, Target& target) {
+  const std::set<std::string> names = target.Unfinished();
+  if (names.empty() || IsEmpty(target)) return;
+  const bool is_own = names.contains(own.filename());
+  if (!is_own && !FindSharedKey(source, target)) return;
+  Fail(Fault::kRefused,
+       "an earlier import did not finish, and its notes, {}, were not found. Name the folder that "
+       "has them with --notes. If they are lost, delete the keys that it wrote, and name a new "
+       "folder",
+       is_own ? own.filename().string() : *names.begin());
+}
+
+// One scratch server or tunnel may serve several sources in turn.
+void RequireNotAnotherAtItsAddress(const Folder& folder, Source& source, Target& target) {
+  const auto [noted, has_finished] = Notes::Peek(folder.path);
+  const Lineage ids = source.lineage();
+  if (!has_finished || ids.SharesAnIdWith(noted) || ids.ForkedFrom(noted)) return;
+  if (source.CountKeys().total() == 0 || IsEmpty(target) || FindSharedKey(source, target)) return;
+  Fail(Fault::kRefused,
+       "an earlier import read another server at this address, and this one has none of its keys. "
+       "If it is another source, name a new folder with --notes. Otherwise give --notes {}",
+       folder.path.parent_path().string());
+}
+
 void RequireFirstRun(const NotesPlace& place, const fs::path& own,
                      const std::optional<Folder>& suspect, Source& source, Target& target) {
   const bool may_be_at_another_site = target.was_promoted() && !place.was_named;
   if (!suspect && !may_be_at_another_site) return;
-  bool is_empty = true;
-  target.ListKeys([&](const std::vector<Bytes>& keys) { return is_empty = keys.empty(); });
-  const std::optional<Bytes> key = is_empty ? std::nullopt : FindSharedKey(source, target);
+  const std::optional<Bytes> key = IsEmpty(target) ? std::nullopt : FindSharedKey(source, target);
   if (!key) return;
   Fail(Fault::kRefused,
        "this cluster already has keys of the source, such as {}, and no notes of them were found. "
@@ -115,6 +144,7 @@ std::unique_ptr<Notes> OpenNotes(const NotesPlace& place, Source& source, Target
   for (const Folder& folder : ListFolders(place, target)) {
     const Kinship kinship = Judge(folder, source, lineage);
     if (kinship == Kinship::kSame) {
+      if (!place.was_named) RequireNotAnotherAtItsAddress(folder, source, target);
       ours.push_back(folder.path);
     } else if (!suspect || kinship > suspicion) {
       // A restart after a failover leaves no trace of it, so no folder is beyond suspicion.
@@ -125,6 +155,7 @@ std::unique_ptr<Notes> OpenNotes(const NotesPlace& place, Source& source, Target
   if (ours.empty()) {
     ours.push_back(place.parent / (place.address + Suffix(place, target.founder())));
     RequireFirstRun(place, ours[0], suspect, source, target);
+    if (!place.was_named) RequireNoneUnfinished(ours[0], source, target);
     fs::create_directories(ours[0]);
     fs::permissions(ours[0], fs::perms::owner_all);
   }
@@ -133,6 +164,7 @@ std::unique_ptr<Notes> OpenNotes(const NotesPlace& place, Source& source, Target
     notes->Absorb(older);
   }
   notes->AddLineage(lineage);
+  target.NoteBegun(ours[0].filename());
   return notes;
 } catch (const fs::filesystem_error& error) {
   Fail(Fault::kIo, "cannot make {}: {}; name another folder with --notes", error.path1().string(),

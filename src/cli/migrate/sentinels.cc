@@ -2,6 +2,8 @@
 
 #include <boost/algorithm/string/split.hpp>
 
+#include "cli/migrate/server_info.h"
+
 namespace harbor::migrate {
 namespace {
 
@@ -17,14 +19,29 @@ std::map<Bytes, Bytes> PairsOf(const load::Reply& reply) {
   return pairs;
 }
 
+// A Sentinel names its connections, subscribes and publishes, and is of use only with a replica.
+bool HasTracesOfSentinel(const ServerInfo& info) {
+  return info.Number("repl_backlog_active") == 1 && info.CallsOf("client|setname") > 0 &&
+         info.CallsOf("subscribe") > 0 && info.CallsOf("publish") > 0;
+}
+
+bool SeemsAbandoned(const ServerInfo& info) {
+  return HasTracesOfSentinel(info) && info.ReplicaLines().empty();
+}
+
 }  // namespace
 
 // An announcement is "HOST,PORT,ID,EPOCH,NAME,PRIMARY'S HOST,PRIMARY'S PORT,PRIMARY'S EPOCH".
 void Sentinels::Discover(const std::string& server) {
   load::Client client(source_);
   const load::Reply counted = client.Call(server, {"PUBSUB", "NUMSUB", kChannel}, kSourcePatience);
-  const size_t count = counted.IsError() ? 0 : counted.At(1).AsInteger();
-  hearsay_ = count == 0 ? Hearsay::kUnwatched : Hearsay::kSilence;
+  const ServerInfo info(
+      Demand(client, server, {"INFO", "stats", "replication", "commandstats"}).text);
+  // For a user that may not count them, any channel may be theirs.
+  const size_t count = counted.IsError() ? std::min<int64_t>(info.Number("pubsub_channels"), 1)
+                                         : counted.At(1).AsInteger();
+  hearsay_ = SeemsAbandoned(info) ? Hearsay::kGone : Hearsay::kUnwatched;
+  if (count > 0 && !counted.IsError()) hearsay_ = Hearsay::kSilence;
   if (count == 0 || (count <= questions_.size() && Ask())) return;
   const Bytes connection = client.Call(server, {"CLIENT", "INFO"}, kSourcePatience).text;
   Bytes subscribe;
@@ -32,15 +49,15 @@ void Sentinels::Discover(const std::string& server) {
   const auto heard = client.Send(server, subscribe, 1 + count, kAnnouncementPatience);
   for (const load::Reply& reply : heard.replies) {
     if (reply.IsError()) {
-      hearsay_ = Hearsay::kNotNamed;
+      if (!counted.IsError() || HasTracesOfSentinel(info)) hearsay_ = Hearsay::kNotNamed;
       return;
     }
     std::vector<std::string> words;
     boost::split(words, reply.At(2).text, [](char letter) { return letter == ','; });
     if (words.size() != 8) continue;
-    const std::string primary = words[5] + ":" + words[6];
+    announced_ = words[5] + ":" + words[6];
     const bool is_named =
-        primary == server || connection.find("laddr=" + primary + " ") != Bytes::npos;
+        announced_ == server || connection.find("laddr=" + announced_ + " ") != Bytes::npos;
     hearsay_ = is_named ? Hearsay::kNamed : Hearsay::kNotNamed;
     questions_[words[0] + ":" + words[1]] = {"SENTINEL", "MASTER", words[4]};
   }

@@ -12,6 +12,8 @@ class Sentinels {
     kNamed,     // As the primary.
     kNotNamed,  // They announce another address, or the import's user may not listen.
     kSilence,
+    kGone,  // None is connected, but the server has traces of one, and has lately lost its
+            // replicas.
   };
 
   struct Verdict {
@@ -29,6 +31,8 @@ class Sentinels {
   std::optional<Verdict> Ask();
   // What Discover has learnt of that server, which needs no answer from them.
   Hearsay hearsay() const { return hearsay_; }
+  // The address that they announce as the primary's, if any was heard.
+  const std::string& announced() const { return announced_; }
   // The replicas that they know of, running or not.
   std::set<std::string> ListReplicas();
   void ForgetSilence() { sentinels_.ForgetSilence(); }
@@ -37,6 +41,7 @@ class Sentinels {
   const load::Credentials source_;
   Bystanders sentinels_;
   Hearsay hearsay_ = Hearsay::kUnwatched;
+  std::string announced_;
   std::map<std::string, load::Command> questions_;  // By address.
 };
 

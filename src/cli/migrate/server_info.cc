@@ -3,6 +3,9 @@
 #include <fmt/ranges.h>
 
 #include <sstream>
+#include <thread>
+
+#include "cli/load/clock.h"
 
 namespace harbor::migrate {
 
@@ -11,6 +14,17 @@ load::Reply Demand(load::Client& client, const std::string& server, const load::
   if (!reply.IsError()) return reply;
   Fail(reply.MayPass() ? Fault::kUnavailable : Fault::kRefused, "{} answered {} with {}", server,
        fmt::join(command, " "), reply.Describe());
+}
+
+void Insist(load::Client& client, const std::string& server, const load::Command& command) {
+  for (const Instant give_up = load::Now() + 5s;; std::this_thread::sleep_for(50ms)) {
+    try {
+      Demand(client, server, command);
+      return;
+    } catch (const Error&) {
+      if (load::Now() > give_up) throw;
+    }
+  }
 }
 
 ServerInfo::ServerInfo(const std::string& text) {

@@ -11,6 +11,8 @@ constexpr Duration kSourcePatience = 30s;
 // Yields the reply of a command that must succeed. An error that may pass is thrown as
 // kUnavailable, and any other as kRefused.
 load::Reply Demand(load::Client& client, const std::string& server, const load::Command& command);
+// The same, but it tries again for a few seconds.
+void Insist(load::Client& client, const std::string& server, const load::Command& command);
 
 // A reply to INFO. Whatever it lacks reads as empty, or as 0.
 class ServerInfo {

@@ -62,6 +62,7 @@ void Succession::Hear(const Source& source, const std::string& address,
   Replica& replica = replicas_[address];
   replica.follows = info.Text("role") == "slave" &&
                     AnyShardHas(source, "master_replid", info.Text("master_replid"));
+  replica.primary = info.Text("master_host") + ":" + info.Text("master_port");
   replica.has_followed |= replica.follows;
   if (replica.follows)
     evicted_as_replica_.try_emplace(info.Text("run_id"), info.Number("evicted_keys"));
@@ -72,14 +73,21 @@ void Succession::RequireConsentOfSentinels(const std::string& shard, const Serve
   if (const auto verdict = sentinels_.Ask()) {
     if (verdict->is_failing_over || !verdict->run_ids.contains(info.Text("run_id")))
       Fail(Fault::kUnavailable, "Sentinel does not take {} for the primary", shard);
-  } else if (sentinels_.hearsay() == kSilence) {
-    Fail(Fault::kUnavailable, "{} is out of touch with its Sentinels", shard);
-  } else if (sentinels_.hearsay() == kNotNamed && info.ReplicaLines().empty()) {
-    // One that still has a replica is taken to have two addresses.
-    Fail(
-        Fault::kUnavailable,
-        "Sentinel does not take {} for the primary, or the import's user lacks &__sentinel__:hello",
-        shard);
+    return;
+  }
+  if (is_primary_) return;
+  constexpr const char* kRemedy = "If it is the present primary, add --is-primary";
+  if (sentinels_.hearsay() == kSilence || sentinels_.hearsay() == kGone)
+    Fail(Fault::kUnavailable, "{} is out of touch with its Sentinels. {}", shard, kRemedy);
+  // Sentinel gives replicas the address that it announces, which may be the server's second.
+  const auto follows_announced = [this](const auto& replica) {
+    return replica.second.follows && replica.second.primary == sentinels_.announced();
+  };
+  if (sentinels_.hearsay() == kNotNamed && std::ranges::none_of(replicas_, follows_announced)) {
+    Fail(Fault::kUnavailable,
+         "Sentinel does not take {} for the primary, or the import's user lacks "
+         "&__sentinel__:hello. {}",
+         shard, kRemedy);
   }
 }
 

@@ -10,8 +10,12 @@ namespace harbor::migrate {
 // and asks those and the Sentinels.
 class Succession {
  public:
-  explicit Succession(const load::Credentials& credentials)
-      : credentials_(credentials), bystanders_(credentials), sentinels_(credentials) {}
+  // With `is_primary`, the operator's word stands in for that of Sentinels which cannot be asked.
+  Succession(const load::Credentials& credentials, bool is_primary)
+      : credentials_(credentials),
+        is_primary_(is_primary),
+        bystanders_(credentials),
+        sentinels_(credentials) {}
 
   // Call this for each new Source, and the next whenever it has been examined.
   void Begin(const Source& source);
@@ -36,6 +40,7 @@ class Succession {
     bool is_vouched_for = false;  // A primary has just heard from it.
     bool follows = false;         // By its own last answer.
     bool has_followed = false;    // So its address is right from here too.
+    std::string primary;          // The address by which it knows that.
   };
 
   void RequireConsentOfSentinels(const std::string& shard, const ServerInfo& info);
@@ -44,6 +49,7 @@ class Succession {
   std::pair<std::string, ServerInfo> PrimaryOf(std::string address) const;
 
   const load::Credentials credentials_;
+  const bool is_primary_;
   Bystanders bystanders_;
   Sentinels sentinels_;
   Lineage last_;

@@ -1,9 +1,18 @@
 #include "cli/migrate/target.h"
 
+#include <spdlog/spdlog.h>
+
 #include <future>
 
 namespace harbor::migrate {
 namespace {
+
+const std::string kUnfinishedKey = "harbor/import/unfinished";
+
+std::set<std::string> NamesIn(const MetaStore::Record& record) {
+  return record.revision == 0 ? std::set<std::string>()
+                              : UnpackMeta<std::set<std::string>>(record.value);
+}
 
 // A site's calls go to whichever cluster its etcd now names.
 template <class T>
@@ -73,6 +82,37 @@ void Target::ListKeys(const std::function<bool(const std::vector<Bytes>&)>& take
       }
     }
   }
+}
+
+std::set<std::string> Target::Unfinished() {
+  return NamesIn(
+      Await<MetaStore::Outcome>([&] { return site_.Commit({.get = {kUnfinishedKey}}); }).got[0]);
+}
+
+void Target::ChangeUnfinished(const std::function<void(std::set<std::string>&)>& change) {
+  if (at_start_.level < FormatLevel::kSafeguards) return;
+  while (true) {
+    const MetaStore::Record record =
+        Await<MetaStore::Outcome>([&] { return site_.Commit({.get = {kUnfinishedKey}}); }).got[0];
+    std::set<std::string> names = NamesIn(record);
+    change(names);
+    if (names == NamesIn(record)) return;
+    Await<MetaStore::Outcome>([&] {
+      return site_.Commit({.expect = {{kUnfinishedKey, record.revision}},
+                           .put = {{kUnfinishedKey, PackMeta(names)}}});
+    });
+  }
+}
+
+void Target::NoteBegun(const std::string& notes) {
+  notes_ = notes;
+  ChangeUnfinished([this](std::set<std::string>& names) { names.insert(notes_); });
+}
+
+void Target::NoteFinished() try {
+  ChangeUnfinished([this](std::set<std::string>& names) { names.erase(notes_); });
+} catch (const Error& error) {
+  spdlog::warn("etcd still lists this import as unfinished: {}", error.what());
 }
 
 WallMs Target::Date() {

@@ -30,13 +30,22 @@ class Target {
   void ListKeys(const std::function<bool(const std::vector<Bytes>&)>& take);
   WallMs Date();
 
+  // From kSafeguards on, etcd names the notes of each import that has begun and not succeeded.
+  // Invariant: a run that lacks those notes can tell that they are missing.
+  std::set<std::string> Unfinished();
+  void NoteBegun(const std::string& notes);
+  // For that same import. It never throws, since a name that stays costs only a question.
+  void NoteFinished();
+
  private:
+  void ChangeUnfinished(const std::function<void(std::set<std::string>&)>& change);
   template <class T>
   T Await(const std::function<Task<T>()>& start);
 
   Site& site_;
   const Settings at_start_;
   std::vector<LogDescription> logs_;  // At the last check.
+  std::string notes_;
   Loop& loop_ = *Loop::current;
   Scope scope_;
 };

@@ -50,16 +50,7 @@ struct WriteGate::Server {
     if (is_primary) client.Call(address, {"CLIENT", "UNPAUSE"}, kSourcePatience);
   }
 
-  void Reopen() {
-    for (const Instant give_up = load::Now() + 5s;; std::this_thread::sleep_for(50ms)) {
-      try {
-        Send(reopening);
-        return;
-      } catch (const Error&) {
-        if (load::Now() > give_up) throw;
-      }
-    }
-  }
+  void Reopen() { Insist(client, address, reopening); }
 
   const std::string address;
   const bool is_primary;
@@ -99,11 +90,17 @@ void WriteGate::Add(const load::Credentials& credentials, const std::string& add
   servers_.push_back(std::move(server));
 }
 
-void WriteGate::Pause(Duration length) {
+void WriteGate::Pause(Duration length, const std::vector<std::string>& watchdog) {
   timer_ = {};
   HARBOR_CHECK(state_ == State::kOpen);
+  Watchdog::Orders orders{.password = router_.credentials().password, .pause = length};
+  for (const auto& server : servers_) {
+    orders.reopenings[server->address] = server->reopening;
+  }
+  watchdog_.emplace(watchdog, orders);
   state_ = State::kPaused;
   pause_ends_at_ = load::Now() + length;
+  watchdog_->Arm();
   // A little early, so that the writes that were held are then taken, and not refused.
   timer_ = std::jthread(std::bind_front(&WriteGate::ReopenWhenTimeIsUp, this),
                         pause_ends_at_ - length / 20);
@@ -124,6 +121,9 @@ bool WriteGate::KeepClosed() {
   Advance(State::kClosed, State::kClosed, require_closed);
   const std::lock_guard lock(mutex_);
   if (state_ != State::kClosed) return false;
+  watchdog_.reset();
+  // This process may have been stopped for so long that the watchdog acted.
+  if (load::Now() >= pause_ends_at_) return false;
   state_ = State::kKeptClosed;
   unpausing_ = StartOnEach(&Server::Unpause);
   return true;
@@ -164,6 +164,7 @@ std::map<std::string, load::Command> WriteGate::Reopen() {
   for (size_t i = 0; i < calls.size(); ++i) {
     if (!Succeeds(calls[i])) owed[servers_[i]->address] = servers_[i]->reopening;
   }
+  watchdog_.reset();
   return owed;
 }
 
@@ -216,6 +217,7 @@ void WriteGate::ReopenWhenTimeIsUp(const std::stop_token& stop, Instant at) {
 }
 
 void WriteGate::StartToReopen() {
+  if (watchdog_) watchdog_->StopTiming();
   const bool was_closed = std::exchange(state_, State::kOpen) != State::kPaused;
   if (was_closed) reopening_ = StartOnEach(&Server::Reopen);
   // A pause ends by itself, so it is no matter if this fails.

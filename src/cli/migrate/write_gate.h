@@ -3,6 +3,7 @@
 #include <future>
 
 #include "cli/migrate/source.h"
+#include "cli/migrate/watchdog.h"
 
 namespace harbor::migrate {
 
@@ -11,14 +12,16 @@ namespace harbor::migrate {
 // failover would otherwise undo that.
 //
 // Invariant: when a pause's time is up, the gate has been kept closed or is being reopened,
-// whatever the calling thread is waiting for.
+// whatever the calling thread is waiting for. If this process is killed or stopped, a Watchdog
+// reopens it.
 class WriteGate {
  public:
   // Throws kRefused, having changed nothing, if the source's primaries would not allow these calls.
   WriteGate(Source& source, const std::vector<std::string>& replicas);
   ~WriteGate();
 
-  void Pause(Duration length);
+  // `watchdog` are the arguments that start one.
+  void Pause(Duration length, const std::vector<std::string>& watchdog);
   // These two yield false, and do nothing, if the time is up.
   bool Close();
   bool KeepClosed();
@@ -57,6 +60,7 @@ class WriteGate {
   Instant pause_ends_at_;
   Calls reopening_;
   Calls unpausing_;
+  std::optional<Watchdog> watchdog_;
   std::jthread timer_;
 };
 

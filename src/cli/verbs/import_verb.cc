@@ -4,6 +4,7 @@
 
 #include "cli/migrate/import.h"
 #include "cli/migrate/source_url.h"
+#include "cli/migrate/watchdog.h"
 #include "cli/verbs/admin.h"
 #include "cli/verbs/interrupts.h"
 #include "cli/verbs/load_support.h"
@@ -55,6 +56,9 @@ class ImportVerb : public Verb {
                  "import that the source no longer has");
     app.add_flag("--allow-evictions", allow_evictions_,
                  "The source is a cache: go on if it evicts keys, and delete their copies");
+    app.add_flag("--is-primary", is_primary_,
+                 "State that the source is the present primary, if its Sentinels cannot be asked");
+    app.add_flag("--watchdog", is_watchdog_)->group("");
     app.add_option("--password-file", password_file_,
                    "Its first line is the source's password; else $HARBOR_PASSWORD");
     app.add_option("--tls-ca", authority_,
@@ -70,13 +74,20 @@ class ImportVerb : public Verb {
 
   int Run() override {
     const migrate::SourceUrl url = migrate::ParseSourceUrl(from_);
-    migrate::ImportOptions options{.source = {.servers = {url.address},
-                                              .credentials = CredentialsFor(url),
-                                              .only_this_database = url.database.has_value(),
-                                              .is_followed = follow_ || cutover_},
-                                   .allows_evictions = allow_evictions_,
-                                   .may_replace = replace_,
-                                   .pause = ParseDuration(pause_)};
+    if (is_watchdog_) {
+      migrate::RunWatchdog(std::bind_front(&ImportVerb::CredentialsFor, this, url));
+      return kExitSuccess;
+    }
+    migrate::ImportOptions options{
+        .source = {.servers = {url.address},
+                   .credentials = CredentialsFor(url, ClientPassword(password_file_)),
+                   .only_this_database = url.database.has_value(),
+                   .is_followed = follow_ || cutover_},
+        .allows_evictions = allow_evictions_,
+        .may_replace = replace_,
+        .pause = ParseDuration(pause_),
+        .is_primary = is_primary_,
+        .watchdog = WatchdogArguments()};
     if (options.pause < 1ms || options.pause > 1h)
       Fail(Fault::kInvalid, "--pause must be from 1ms to 1h");
     Admin admin(path_);
@@ -108,10 +119,16 @@ class ImportVerb : public Verb {
   }
 
  private:
-  load::Credentials CredentialsFor(const migrate::SourceUrl& url) const {
-    load::Credentials credentials{.user = url.user,
-                                  .password = ClientPassword(password_file_),
-                                  .database = url.database.value_or(0)};
+  std::vector<std::string> WatchdogArguments() const {
+    std::vector<std::string> words = {"import", "--watchdog", "-c", path_, "--from", from_};
+    if (!authority_.empty()) words.insert(words.end(), {"--tls-ca", authority_});
+    if (!key_.empty()) words.insert(words.end(), {"--tls-cert", certificate_, "--tls-key", key_});
+    return words;
+  }
+
+  load::Credentials CredentialsFor(const migrate::SourceUrl& url, std::string password) const {
+    load::Credentials credentials{
+        .user = url.user, .password = std::move(password), .database = url.database.value_or(0)};
     if (!url.user.empty() && credentials.password.empty()) {
       Fail(Fault::kInvalid, "a user needs a password, from --password-file or HARBOR_PASSWORD");
     }
@@ -135,6 +152,8 @@ class ImportVerb : public Verb {
   std::string pause_ = "800ms";
   bool follow_ = false;
   bool cutover_ = false;
+  bool is_primary_ = false;
+  bool is_watchdog_ = false;
   bool replace_ = false;
   bool allow_evictions_ = false;
 };
