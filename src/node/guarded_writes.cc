@@ -6,6 +6,7 @@
 #include "log/collections/reapply.h"
 #include "log/owner/past_entries.h"
 #include "log/state/slot_note.h"
+#include "log/state/unfinished.h"
 #include "log/state/watch_table.h"
 
 namespace harbor {
@@ -45,6 +46,7 @@ class WatchJob final : public JobOnGuards {
   using JobOnGuards::JobOnGuards;
 
   void Run(Transaction& data) override {
+    const UnfinishedKeysShown shown;
     for (auto& [key, guard] : *guards_) {
       guard.watch = data.Watch(key);
       guard.watch->sees_notes = true;
@@ -58,6 +60,7 @@ class WriteJob final : public JobOnGuards {
       : JobOnGuards(std::move(guards)), writes_(std::move(writes)) {}
 
   void Run(Transaction& data) override {
+    const UnfinishedKeysShown shown;
     data.AllowRows(UINT64_MAX);
     for (auto& [key, guard] : *guards_) {
       if (data.Changed(*guard.watch)) guard.outcome = Outcome::kChanged;
@@ -146,12 +149,14 @@ Task<WriteOutcomes> WriteUnlessChanged(OpenLog& open_log, LogPoint since,
 }
 
 // It gets the deadline that it had, so no date decides its life.
-void PutBack(const HeldPart& held, Transaction& data) {
+void PutBack(const HeldPart& held, FormatLevel level, Transaction& data) {
   const auto& [part, deadline] = held;
   if (data.time().Judge(deadline) == LogTime::Fate::kExpired) return void(data.Delete(part.key));
   if (part.type == KeyType::kString) return data.SetString(part.key, part.value, deadline);
   StorePart(data, part);
-  if (!deadline.never()) data.SetExpiry(part.key, deadline);
+  const bool is_hidden = !part.last && level >= FormatLevel::kSafeguards;
+  const Deadline wanted = is_hidden ? UnfinishedUntil(deadline) : deadline;
+  if (data.Get(part.key).deadline != wanted) data.SetExpiry(part.key, wanted);
 }
 
 void MakeAgain(const MarkedWrite& write, Dating dating, Transaction& data) {
@@ -166,7 +171,8 @@ Task<WriteOutcomes> AnswerRestoreParts(OpenLog& open_log, RestoreParts request) 
   for (HeldPart& held : request.writes) {
     held.part.expires_ms = 0;
     std::vector<Bytes> keys{held.part.key};
-    writes.push_back({std::move(keys), std::bind_front(PutBack, std::move(held))});
+    writes.push_back({std::move(keys),
+                      std::bind_front(PutBack, std::move(held), open_log.state().settings.level)});
   }
   return WriteUnlessChanged(open_log, request.since, std::move(writes));
 }

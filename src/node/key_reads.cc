@@ -1,5 +1,7 @@
 #include "node/key_reads.h"
 
+#include "log/state/unfinished.h"
+
 namespace harbor {
 namespace {
 
@@ -77,6 +79,7 @@ KeyNames NamesOf(Transaction& data, const ListKeyNames& request) {
 KeyStates StatesOf(Transaction& data, const ReadKeyStates& request) {
   KeyStates found{.now_ms = data.time().now_ms, .gaps = data.time().gaps};
   uint64_t elements = 0;
+  const UnfinishedKeysShown shown;
   ForEachKey(data, request.keys, [&](const Bytes& key) {
     KeyState& state = found.states.emplace_back(KeyState{DigestOf(data, key)});
     if (std::exchange(state.digest.expires_ms, 0) != 0) state.deadline = data.Get(key).deadline;

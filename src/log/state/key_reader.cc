@@ -1,6 +1,7 @@
 #include "log/state/key_reader.h"
 
 #include "log/state/scan_page.h"
+#include "log/state/unfinished.h"
 
 namespace harbor {
 namespace {
@@ -34,6 +35,7 @@ bool KeyReader::Hides(Deadline deadline) {
     Fail(Fault::kUnavailable,
          "a key may have expired during an outage that nothing has measured; see 'harbor status'");
   }
+  if (fate == LogTime::Fate::kLive) RequireFinished(deadline);
   return fate == LogTime::Fate::kExpired;
 }
 
