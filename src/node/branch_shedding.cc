@@ -58,12 +58,19 @@ RoomFacts LastingRoomOf(View view) {
   return RoomOf(view);
 }
 
+// Null unless the reseed has emptied the logs, and nobody has promoted the cluster since.
+const Branch* OldCopyOfStandby(const Settings& settings) {
+  const Branch* branch = settings.branches.Named(kOldCopyBranch);
+  const bool is_it = branch != nullptr && branch->port_offset == 0;
+  return is_it && settings.role.Is<roles::Standby>() ? branch : nullptr;
+}
+
 // As far as the view can tell.
 bool OneMayBeDue(const View& view) {
   if (view.settings.branches.all.empty() || IsMarkedAsRestored(view)) return false;
   RoomFacts worst = RoomOf(view);
   worst.history_is_spent = true;
-  return NextToGo(view, worst).has_value();
+  return NextToGo(view, worst).has_value() || OldCopyOfStandby(view.settings) != nullptr;
 }
 
 class Shedder final : public BranchDropper {
@@ -76,6 +83,7 @@ class Shedder final : public BranchDropper {
     if (!co_await AnyParentWrites()) co_return false;
     // Throws if too few nodes are up for any room to help.
     PlaceNearSelf(cluster_);
+    if (co_await DropOldCopy()) co_return true;
     const std::optional<Branch> branch = NextToGo(cluster_.view(), co_await LearnFacts());
     if (!branch) co_return false;
     if (branch->stage != Stage::kClosing) {
@@ -116,6 +124,19 @@ class Shedder final : public BranchDropper {
     return cluster_.Call(cluster_.view().OwnerOf(request.log).node, request);
   }
 
+  // Yields whether a new copy has taken its place.
+  Task<bool> DropOldCopy() {
+    const Settings seen = settings();
+    const Branch* old = OldCopyOfStandby(seen);
+    if (old == nullptr) co_return false;
+    for (uint32_t log = 0; log < seen.logs; ++log) {
+      auto parent = co_await Try(CallOwner(DescribeLog{LogId{log}, seen.version}));
+      if (!parent.ok() || !HoldsACopy(*parent)) co_return false;
+    }
+    co_await Update([&](Settings& next) { BeginDrop(next.branches, old->number); });
+    co_return true;
+  }
+
   // Leaves out those whose owners do not answer.
   Task<std::map<LogId, LogStatus>> StatusOf(std::vector<LogId> logs) {
     std::ranges::sort(logs);
@@ -142,7 +163,8 @@ class Shedder final : public BranchDropper {
   Task<RoomFacts> LearnFacts() {
     if (NextToGo(cluster_.view(), LastingRoomOf(cluster_.view())))
       co_return LastingRoomOf(cluster_.view());
-    const bool is_spent = co_await IsAllHistorySpent();
+    const bool is_tight = LastingRoomOf(cluster_.view()).headroom == Headroom::kTight;
+    const bool is_spent = is_tight && co_await IsAllHistorySpent();
     const bool are_small = is_spent && co_await AreBranchesSmall();
     RoomFacts facts = LastingRoomOf(cluster_.view());
     facts.history_is_spent = is_spent;
@@ -193,6 +215,8 @@ class Shedder final : public BranchDropper {
 };
 
 }  // namespace
+
+bool HoldsACopy(const LogDescription& log) { return log.whole && log.end.position > 0; }
 
 Task<> ShedBranches(Cluster& cluster, const BlockStore& store) {
   Shedder shedder(cluster, store);

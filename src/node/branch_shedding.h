@@ -5,8 +5,17 @@
 
 namespace harbor {
 
+struct LogDescription;
+
+// Has what the cluster held before a reseed. See cli/operate/old_copy.h.
+constexpr std::string_view kOldCopyBranch = "before-reseed";
+
+// False from when a reseed empties the log until its seed is whole.
+bool HoldsACopy(const LogDescription& log);
+
 // Never ends. One node drops the branches that must give way, oldest first, and finishes any drop
-// that was cut short. See cluster/members/giving_way.h.
+// that was cut short. See cluster/members/giving_way.h. It also drops the old copy once the new is
+// whole.
 Task<> ShedBranches(Cluster& cluster, const BlockStore& store);
 
 }  // namespace harbor

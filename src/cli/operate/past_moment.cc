@@ -121,17 +121,6 @@ class MomentSearch {
   const std::optional<LogId> only_;
 };
 
-PastMoment EndsOf(const std::vector<LogDescription>& logs) {
-  PastMoment ends{.is_one_moment = false};
-  for (const LogDescription& log : logs) {
-    if (!log.whole) Fail(Fault::kRefused, "log {} is being seeded", ends.points.size());
-    const Term& term = log.history.TimesAt(log.end.position);
-    ends.date_ms = std::max(ends.date_ms, term.DateOf(log.end.time_ms));
-    ends.points.push_back({log.end.position, term.id});
-  }
-  return ends;
-}
-
 Task<PastMoment> FindPresent(Site& site) {
   co_await site.Refresh();
   const PastMoment ends = EndsOf(co_await site.DescribeLogs());
@@ -158,6 +147,17 @@ Task<> RefreshFor(Site& site, PastTime& time) {
 }
 
 }  // namespace
+
+PastMoment EndsOf(const std::vector<LogDescription>& logs) {
+  PastMoment ends{.is_one_moment = false};
+  for (const LogDescription& log : logs) {
+    if (!log.whole) Fail(Fault::kRefused, "log {} is being seeded", ends.points.size());
+    const Term& term = log.history.TimesAt(log.end.position);
+    ends.date_ms = std::max(ends.date_ms, term.DateOf(log.end.time_ms));
+    ends.points.push_back({log.end.position, term.id});
+  }
+  return ends;
+}
 
 Task<PastMoment> FindPastMoment(Site& site, PastTime time) {
   if (!time.date_ms && !time.age) co_return co_await FindPresent(site);

@@ -31,7 +31,10 @@ struct PastMoment {
 // some log no longer has it. Nothing is pinned, so a log may yet fail to give the state.
 Task<PastMoment> FindPastMoment(Site& site, PastTime time);
 
-// The same for a date, among so many logs that are no site's.
+// All that these logs have. Throws kRefused if one is being seeded.
+PastMoment EndsOf(const std::vector<LogDescription>& logs);
+
+// As FindPastMoment for a date, among so many logs that are no site's.
 using AskForCut = std::function<Task<LogCut>(CutLog)>;
 Task<PastMoment> FindMomentAmong(uint32_t logs, AskForCut ask, PastTime time);
 

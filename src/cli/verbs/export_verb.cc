@@ -7,6 +7,7 @@
 #include "cli/verbs/verb.h"
 #include "front/rdb/file_writer.h"
 #include "front/status/words.h"
+#include "node/branch_shedding.h"
 
 namespace harbor {
 namespace {
@@ -36,6 +37,8 @@ class ExportVerb : public Verb {
     AddConfigOption(app, path_);
     app.add_option("--rdb", rdb_path_, "The file to make")->required();
     app.add_option("--at", at_, "A time such as 2027-01-08T14:05:00Z, or an age such as 10m");
+    app.add_flag("--before-reseed", before_reseed_, "The copy that an unfinished reseed has kept")
+        ->excludes("--at");
     app.add_option("--prefix", filter_.prefixes, "Only keys that start with this; repeatable");
     app.add_option("--listpacks", listpacks_,
                    "The form of streams that the server needs, if the export asks: old or new")
@@ -51,8 +54,13 @@ class ExportVerb : public Verb {
                                     : listpacks_ == "old" ? kOld
                                                           : kNew);
     CatchInterrupts();
-    const PastMoment moment = admin.Run(ChooseMoment(admin.site(), time));
-    admin.Run(Write(admin.site(), moment, file));
+    PastMoment moment;
+    if (before_reseed_) {
+      moment.date_ms = admin.Run(WriteOldCopy(admin.site(), file));
+    } else {
+      moment = admin.Run(ChooseMoment(admin.site(), time));
+      admin.Run(Write(admin.site(), moment, file));
+    }
     file.Finish();
     fmt::print("{} has {} of {} as of {}, in {}.\n", rdb_path_,
                CountText(file.keys(), "key", "keys"), admin.config().name(),
@@ -69,6 +77,18 @@ class ExportVerb : public Verb {
       return WriteLogs(site, std::move(branch), file, progress);
     };
     co_await WithFrozenBranch(site, std::move(order), use);
+  }
+
+  // Yields its date.
+  Task<WallMs> WriteOldCopy(Site& site, rdb::FileWriter& file) {
+    const Branches branches = site.settings().branches;
+    const Branch* old = branches.Named(kOldCopyBranch);
+    if (old == nullptr || old->stage != Branch::Stage::kFilling) {
+      Fail(Fault::kNotFound, "{} has no copy from before a reseed", site.name());
+    }
+    Progress progress("export");
+    co_await WriteLogs(site, *old, file, progress);
+    co_return old->moment_ms;
   }
 
   // The first failure ends all logs' work, since it may have left a key unfinished.
@@ -102,6 +122,7 @@ class ExportVerb : public Verb {
   std::string rdb_path_;
   std::string listpacks_;
   std::optional<std::string> at_;
+  bool before_reseed_ = false;
   Filter filter_;
   Signal key_ended_;
 };

@@ -441,6 +441,33 @@ TEST(Branches, OneThatIsKeptTooLongGoesAfterHistoryAndBeforeTheDisksAreFull) {
   drill.drills().Finish();
 }
 
+TEST(Branches, ASmallOneIsNotDroppedForWhatHistorysFloorHolds) {
+  Plan plan = WithSmallTables();
+  plan.options.blocks.disk_reserve = 2 * kMiB;
+  plan.engine.buffer_bytes = 256 * kKiB;
+  Drill drill(plan);
+  drill.dr().ChangeSettings(
+      [](Settings& settings) { settings.history = HistoryPolicy{24h / 1ms, 24h / 1ms}; });
+  for (int round = 0; round < 3; ++round) {
+    for (int i = 0; i < 50; ++i) {
+      drill.AwaitWatermark(*drill.Attempt(OverwriteNoise(drill, 0, 50 * round + i)));
+    }
+    drill.Checkpoint(drill.dr());
+  }
+  drill.Create();
+  for (Node& node : drill.dr().nodes()) {
+    node.machine.drive().capacity = node.machine.drive().UsedBytes() + 5 * kMiB;
+  }
+  for (; !IsDownTo(drill.dr().view(), Headroom::kTight); drill.RunFor(1s)) {
+    for (Node& node : drill.dr().nodes()) {
+      node.machine.drive().capacity -= 96 * kKiB;
+    }
+  }
+  drill.RunFor(10s);
+  ASSERT_TRUE(HasRoom(drill.dr().view()));
+  EXPECT_NE(FindOpen(drill.dr().view()), nullptr);
+}
+
 TEST(Branches, AllGoOnceTheDisksAreFullThoughTheNodeThatDropsThemDies) {
   Drill drill;
   const LogId log = drill.Create();
