@@ -189,8 +189,8 @@ class Shedder final : public BranchDropper {
     }
     const Code code = settings().code;
     const uint64_t on_each_disk = bytes * code.width() / code.k / cluster_.view().members.size();
-    co_return found.size() == logs.size() &&
-        on_each_disk < store_.usage().reserve_bytes / kSmallDivisor;
+    // A drop cannot be undone, so a log that does not answer counts as empty.
+    co_return on_each_disk < store_.usage().reserve_bytes / kSmallDivisor;
   }
 
   // A log that does not answer may have more.

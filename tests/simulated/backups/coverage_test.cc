@@ -3,6 +3,7 @@
 #include "cli/backup/round_writer.h"
 #include "log/format/step_back.h"
 #include "testkit/simulator/backup_fixture.h"
+#include "testkit/simulator/lost_etcd_fixture.h"
 #include "testkit/simulator/lost_extents.h"
 
 namespace harbor::simulate {

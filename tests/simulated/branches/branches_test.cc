@@ -441,7 +441,7 @@ TEST(Branches, OneThatIsKeptTooLongGoesAfterHistoryAndBeforeTheDisksAreFull) {
   drill.drills().Finish();
 }
 
-TEST(Branches, ASmallOneIsNotDroppedForWhatHistorysFloorHolds) {
+TEST(Branches, ASmallOneIsDroppedNeitherForAFloorNorForSilence) {
   Plan plan = WithSmallTables();
   plan.options.blocks.disk_reserve = 2 * kMiB;
   plan.engine.buffer_bytes = 256 * kKiB;
@@ -465,6 +465,11 @@ TEST(Branches, ASmallOneIsNotDroppedForWhatHistorysFloorHolds) {
   }
   drill.RunFor(10s);
   ASSERT_TRUE(HasRoom(drill.dr().view()));
+  ASSERT_NE(FindOpen(drill.dr().view()), nullptr);
+  drill.intercept = [](const Drill::Message& message) {
+    return Drill::Fate{.lost = message.method == GetNodeStatus::kMethod};
+  };
+  drill.RunFor(20s);
   EXPECT_NE(FindOpen(drill.dr().view()), nullptr);
 }
 

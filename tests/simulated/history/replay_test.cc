@@ -292,6 +292,33 @@ TEST(Replays, MakeAllThatATrimmedLogTellsOfASlotOrNothing) {
   EXPECT_EQ(after.Get("bob"), "nil");
 }
 
+TEST(Replays, LeaveOutATrimmedWriteIfThePrimaryHasWrittenAnyKeyOfItsTag) {
+  Aftermath after;
+  after.lost.is_trimmed = true;
+  after.Lose(Put("bob", "130")).is_rows = true;
+  after.Set("alice", "70");
+  EXPECT_EQ(after.Replay(), Fates{kConflict});
+}
+
+TEST(Replays, FindWhatWasReplayedOfATrimmedLogWithoutJoining) {
+  Aftermath after;
+  after.Lose(Put("bob", "130")).is_rows = true;
+  after.Lose(Put("alice", "70")).is_rows = true;
+  EXPECT_EQ(after.Replay(), Fates(2, kApplied));
+  after.lost.is_trimmed = true;
+  EXPECT_EQ(after.Replay(), Fates(2, kPresent));
+}
+
+TEST(Replays, MakeACollectionThatFollowedAStringOfATrimmedLog) {
+  Aftermath after;
+  after.lost.is_trimmed = true;
+  after.Lose(Put("x", "reserved"));
+  const Bytes key = after.Lose(Field("c") + "," + Header(1)).effects[0].key;
+  after.lost.writes[0].effects[0].key = key;
+  EXPECT_EQ(after.Replay(), Fates(2, kApplied));
+  EXPECT_EQ(after.FieldsOfHash(), "c");
+}
+
 TEST(Replays, FollowAKeyOfATrimmedLogThatExpiresAndIsMadeAnew) {
   Aftermath after;
   after.ForkWithHash();

@@ -3,6 +3,7 @@
 #include "cli/operate/frozen_branch.h"
 #include "cli/operate/key_source.h"
 #include "log/state/slot_note.h"
+#include "log/state/unfinished.h"
 #include "node/guarded_writes.h"
 #include "testkit/fakes/sample_keys.h"
 #include "testkit/simulator/command.h"
@@ -167,11 +168,50 @@ TEST(Restores, LeaveNoPartOfALargeKeyWithoutItsDeadline) {
     const auto command = deploy.RunTo(1);
     for (command->Resume(); !command->ended();) {
       Transaction::Key found;
-      deploy.Do(deploy.primary(), false, [&](Transaction& data) { found = data.Get(kLarge); });
+      deploy.Do(deploy.primary(), false, [&](Transaction& data) {
+        const UnfinishedKeysShown shown;
+        found = data.Get(kLarge);
+      });
       ASSERT_TRUE(found.type != KeyType::kList || (life > 3s && !found.deadline.never()));
       deploy.RunFor(1ms);
     }
     EXPECT_EQ(deploy.restored.written, 1);
+  }
+}
+
+TEST(Restores, ShowNoLargeKeyHalfDoneThoughTheyAreKilled) {
+  for (const KeyType type : {KeyType::kList, KeyType::kHash, KeyType::kStream}) {
+    BadDeploy deploy;
+    Transaction::Key good;
+    deploy.Do(deploy.primary(), true, [&](Transaction& data) {
+      StorePart(data, SampleKey(kLarge, type, 50, Bytes(100'000, 'v')));
+      good = data.Get(kLarge);
+    });
+    deploy.order.time = deploy.Mark();
+    deploy.Set(deploy.primary(), kLarge, "bad");
+    const auto read = [&] {
+      std::optional<Transaction::Key> found;
+      deploy.Do(deploy.primary(), false, [&](Transaction& data) {
+        try {
+          found = data.Get(kLarge);
+        } catch (const Error& error) {
+          EXPECT_TRUE(FailedWith(Result<>(error), Fault::kUnavailable, "partly restored"));
+        }
+      });
+      return found;
+    };
+    auto command = deploy.RunTo(1);
+    for (command->Resume(); const auto found = read(); deploy.RunFor(1ms)) {
+      ASSERT_EQ(found->type, KeyType::kString);
+    }
+    command.reset();
+    deploy.primary().Boot(deploy.Owner(deploy.primary()));
+    deploy.RunFor(5s);
+    EXPECT_FALSE(read());
+    EXPECT_EQ(deploy.Restore()->written, 1);
+    const Transaction::Key restored = read().value_or(Transaction::Key());
+    EXPECT_EQ(restored.field_count, good.field_count);
+    EXPECT_EQ(restored.deadline, good.deadline);
   }
 }
 

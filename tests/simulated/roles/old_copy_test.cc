@@ -4,6 +4,7 @@
 
 #include "cli/operate/key_source.h"
 #include "node/branch_shedding.h"
+#include "testkit/simulator/lost_etcd_fixture.h"
 #include "testkit/simulator/past_fixture.h"
 
 namespace harbor::simulate {
