@@ -11,6 +11,11 @@ A replica that has left and is silent blocks the cutover, unless it answered bef
 
 A model that tested this fix found that a Sentinel which was cut off, or whose channel the user lacked, counted as none. Now the first blocks the cutover, and so does the second unless the primary still has a replica. It also found a host name taken for another server than its number, a lost route taken for a stopped replica, and a blocked cutover that scanned for ever. The check now comes before each scan too.
 
-**Test** `test_a_sentinel_that_is_not_heard_gives_no_consent`, `test_a_cutover_after_failovers_on_both_sides_is_exact` and `test_a_primary_whose_replica_has_taken_over_is_not_closed`.
+Three ways to pass were left, each with Sentinels that cannot be asked. A user without `PUBSUB` now listens if the server has any channel. An address that Sentinel announces counts as the server's own only if one of its replicas follows it there.
+And a server that no Sentinel reaches blocks the cutover if its statistics show one's commands, and it has a backlog but no replica. `--is-primary` overrules these doubts, but never a Sentinel's answer.
 
-**Cost** Up to three seconds at the start under Sentinel, and for a replica that is out of reach. A shard that its cluster suspects causes a new scan.
+A server that has restarted since, and that no Sentinel or replica reaches, is in every byte a lone primary. No import can tell.
+
+**Test** `test_a_replaced_primary_is_not_closed_though_no_sentinel_is_asked`, `test_a_sentinel_that_is_not_heard_gives_no_consent`, `test_a_cutover_after_failovers_on_both_sides_is_exact` and `test_a_primary_whose_replica_has_taken_over_is_not_closed`.
+
+**Cost** Up to three seconds at the start under Sentinel, and for a replica that is out of reach. A shard that its cluster suspects causes a new scan. A source whose Sentinels and replicas were retired in the last hour needs `--is-primary`.

@@ -12,6 +12,10 @@ Where no notes are found but an earlier run is likely, and Harbor has one of the
 A model that tested this fix found that a restart after the failover erases the replication id. So any folder of notes now makes an earlier run likely.
 It also found that notes go stale while the other site leads. They now have the target's era, and the import asks if they missed one.
 
+A run with no folder at all, as on another machine, still passed for a first one. From level 3, etcd names the notes of each import that has not succeeded, and a run that lacks them asks for them.
+
+A later tester loaded two files in turn into one server. The second took the first's notes, and `--replace` deleted the first's keys. The import now asks if finished notes share only their address with a source that has none of their keys.
+
 **Test** `test_import_notes.py`, which has notes that 0.4.0 wrote, and `test_import_failovers.py`.
 
 **Cost** Notes grow with every key that the import has met, and each new scan looks at the deleted ones again. Each batch of new keys costs a sync. A second source that shares a key with the first needs its own `--notes`.

@@ -8,6 +8,12 @@
 
 **Fix** All that a trimmed log tells of one slot is joined into one write, which has the last effect on each row. Such a write can now also change a stream into another type, or reuse its ids. New exports mark those lines. In one from 0.4.0, a row that no entry amends shows that the log was trimmed.
 
-**Test** `Replays.MakeAllThatATrimmedLogTellsOfASlotOrNothing`. `test_a_transaction_that_only_rows_tell_of_is_left_out_whole` and `test_random_lost_writes_of_every_type_are_replayed_once[both]` failed before.
+That sign is missing if later entries wrote every key of the trimmed transaction. Such an export is the same as one whose first positions were heartbeats. So new exports mark every entry, and in an unmarked log whose entries do not begin at the fork, a write that is left out blocks its slot. `--untrimmed` turns that off.
+Those writes are not joined, because 0.4.0 may have replayed some under their own marks. So a client's write during the command can still stop such a slot halfway.
+
+A model that tested the first fix found three more bugs. A key that both sites had written or deleted has no row, so its conflict was missed: now any write to the same hash tag is one. Keys that share only their slot do not count, or a busy primary would leave nothing to replay.
+A rerun called what 0.4.0 had applied a conflict, and now looks for the single writes' marks too. And with no dating, a string that had expired hid the collection that followed it.
+
+**Test** `Replays.LeaveOutATrimmedWrite...`, `Replays.FindWhatWasReplayed...`, `Replays.MakeACollectionThatFollowed...`, `test_a_trimmed_transaction_that_later_entries_hide_is_left_out_whole`, `Replays.MakeAllThatATrimmedLogTellsOfASlotOrNothing`. `test_a_transaction_that_only_rows_tell_of_is_left_out_whole` and `test_random_lost_writes_of_every_type_are_replayed_once[both]` failed before.
 
 **Cost** One conflict or uncertain row leaves out its whole slot, even keys that share it by chance. A slot with over 16 MiB of lost values is unfit.

@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shutil
 import signal
 from datetime import datetime
 
@@ -186,3 +187,26 @@ def test_bad_urls_and_credentials_get_clear_errors(s3, tmp_path):
     assert "neither a folder" in harbor("backup", "list", s3.endpoint, expect=2).stderr
     assert "no range" in harbor("backup", "verify", tmp_path, "--logs", "3-1", expect=2).stderr
     assert "no backup" in harbor("backup", "prune", tmp_path / "none", "--yes", expect=1).stderr
+
+
+def test_a_follower_stores_nothing_while_its_folder_is_away(init_site, tmp_path):
+    site = init_site("one", "--role", "primary", "--nodes", 4, "--logs", 2).start_all()
+    folder, log = tmp_path / "backup", tmp_path / "agent.log"
+    agent = harbor.launch(log, "backup", "run", "-c", site.config, "--to", folder, "--follow",
+                          "--every", "200ms")
+
+    def is_restorable():
+        return harbor("backup", "verify", folder, expect=None).returncode == 0
+
+    def is_missed():
+        # A write that was under way may have made it again.
+        shutil.rmtree(folder, ignore_errors=True)
+        return "has vanished" in log.read_text()
+
+    try:
+        wait_until(is_restorable)
+        wait_until(is_missed)
+        assert agent.poll() is None
+    finally:
+        agent.kill()
+        agent.wait()

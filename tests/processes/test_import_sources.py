@@ -197,3 +197,18 @@ def test_an_element_that_cannot_fit_is_named(target, servers):
     leave_free(source, 4 * MIB)
     assert "too little free memory" in target.run(source, expect=1)
     assert info(source, "evicted_keys") == "0"
+
+
+def test_a_source_that_refuses_polls_for_lack_of_memory_is_still_followed(target, servers):
+    source, is_full = servers.start("redis"), []
+    answer = b"*3\r\n$9\r\nsubscribe\r\n$20\r\n__redis__:invalidate\r\n:1\r\n"
+
+    def as_redis_8(data):
+        return data.replace(answer, b"-OOM command not allowed\r\n") if is_full else data
+
+    with Relay(source, replies=as_redis_8) as relay:
+        follow(target, relay.address)
+        is_full.append(True)
+        call(source, "SET", "late", 1)
+        target.end(signal.SIGINT)
+    target.assert_same_as(source)

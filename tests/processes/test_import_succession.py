@@ -127,3 +127,19 @@ def test_the_operator_can_speak_for_sentinels_that_are_gone(target, servers):
         servers.kill(server)
     target.run(source.leader, *CUTOVER, "--is-primary")
     assert is_closed(source.leader)
+
+
+def test_a_cluster_of_one_shard_is_followed_through_a_failover(target, servers):
+    old, new = (servers.start("valkey", "--cluster-enabled", "yes", "--repl-diskless-sync-delay", 0)
+                for _ in range(2))
+    port = int(old.split(":")[1])
+    call(old, "CLUSTER", "ADDSLOTSRANGE", 0, 16383)
+    call(new, "CLUSTER", "MEET", "127.0.0.1", port, port + 1000)
+    wait_until(lambda: all(b"state:ok" in call(node, "CLUSTER", "INFO") for node in (old, new)))
+    call(new, "CLUSTER", "REPLICATE", call(old, "CLUSTER", "MYID"))
+    wait_until(lambda: b"master_link_status:up" in call(new, "INFO"))
+    wait_until(lambda: b"slave" in call(old, "CLUSTER", "NODES"))
+    follow(target, old)
+    servers.kill(old)
+    call(new, "CLUSTER", "FAILOVER", "TAKEOVER")
+    target.wait_for("Following", times=2)

@@ -107,7 +107,7 @@ class Agent {
     const auto failed = std::ranges::find_if_not(outcomes, &Result<>::ok);
     if (failed == outcomes.end()) co_return Done{};
     // Calls that have no patience never look for a log's new owner.
-    std::ignore = co_await Try(site_.Refresh());
+    if (Result<> read = co_await Try(site_.Refresh()); read.Is(Fault::kRefused)) *read;
     co_return *failed;
   }
 
@@ -272,6 +272,8 @@ Task<> KeepBackingUp(Site& site, ObjectStore& store, BackupOptions options, Tran
   for (Backoff backoff(1s, 10s);; co_await backoff.Wait()) {
     Result<> ended = co_await Try(FollowUntilFailure(site, store, options, progress, has_opened));
     if (!has_opened) *ended;
+    // The cluster may have been finalized beyond this release.
+    if (Result<> read = co_await Try(site.Refresh()); read.Is(Fault::kRefused)) *read;
     spdlog::warn("{}; starting again from what is stored", ended.error().what());
   }
 }

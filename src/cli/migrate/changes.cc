@@ -44,6 +44,7 @@ class Tracking {
   // but before the next. One that cannot save its data would refuse a PING.
   int64_t Poll(const NoteKey& note) {
     note_ = note;
+    is_polling_ = true;
     for (load::Connection& connection : connections_) {
       Send(connection, {"SUBSCRIBE", kChannel});
     }
@@ -67,7 +68,8 @@ class Tracking {
   }
 
   void Hear(const Reply& reply) {
-    if (reply.IsError()) {
+    // A full Redis 8 refuses SUBSCRIBE. For a poll that is as good an answer as any.
+    if (reply.IsError() && !(is_polling_ && reply.text.starts_with("OOM"))) {
       Fail(reply.MayPass() ? Fault::kUnavailable : Fault::kRefused,
            "it does not let CLIENT TRACKING report changes: {}", reply.Describe());
     }
@@ -85,6 +87,7 @@ class Tracking {
   boost::asio::io_context io_{1};
   std::list<load::Connection> connections_;
   NoteKey note_ = [](const Bytes&) {};
+  bool is_polling_ = false;
   int64_t unanswered_ = 0;
   int64_t last_number_ = 0;
   int64_t flushes_ = 0;

@@ -91,6 +91,7 @@ class Importer {
     options_.source.was_opened = true;
     options_.source.servers = source.shards();
     if (!is_standalone_) options_.source.servers.push_back(options_.notes.address);
+    std::ranges::copy(source.first_view().replicas, std::back_inserter(options_.source.servers));
     // Whether a cutover is allowed should not be found out after the copy.
     if (console_.wants_cutover()) WriteGate{source, {}};
     if (!notes_) {

@@ -40,7 +40,9 @@ class FolderStore final : public ObjectStore {
   std::string url() const override { return root_; }
 
   Task<> Put(std::string name, Bytes contents) override {
+    co_await RequirePresent();
     co_await KeepReserve();
+    has_written_ = true;
     co_await Write(std::move(name), std::move(contents));
   }
 
@@ -58,7 +60,8 @@ class FolderStore final : public ObjectStore {
   }
 
   Task<Sizes> List(std::string folder) override {
-    return Blocking([root = root_, folder] { return ListFiles(root, folder); });
+    co_await RequirePresent();
+    co_return co_await Blocking([root = root_, folder] { return ListFiles(root, folder); });
   }
 
   Task<> Delete(std::string name) override {
@@ -70,6 +73,17 @@ class FolderStore final : public ObjectStore {
   }
 
  private:
+  // Objects under a bare mount point would be missing once the volume is back.
+  Task<> RequirePresent() {
+    const auto is_gone = [root = root_] {
+      std::error_code error;
+      return fs::is_empty(root, error) || error;
+    };
+    if (has_written_ && co_await Blocking(is_gone)) {
+      Fail(Fault::kIo, "{} has vanished; mount it again, or restart this command", root_.string());
+    }
+  }
+
   Task<> Write(std::string name, Bytes contents) {
     co_await Blocking([path = root_ / name, contents = std::move(contents)] {
       WriteWholeFile(path, contents, 0600);
@@ -86,6 +100,7 @@ class FolderStore final : public ObjectStore {
   }
 
   const fs::path root_;
+  bool has_written_ = false;
   Mutex reserving_;
 };
 

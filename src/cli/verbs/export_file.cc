@@ -211,7 +211,8 @@ void ExportFile::Add(LogId log, Position position, const Entry& entry) {
   }
   if (copies_.contains(log)) line["certain"] = false;
   if (forks_.contains(log)) line["fork"] = TextOf(forks_.at(log));
-  line["trimmed"] = incomplete_.contains(log);
+  const bool is_trimmed = incomplete_.contains(log);
+  if (is_trimmed || forks_.contains(log)) line["trimmed"] = is_trimmed;
   Write(line);
 }
 

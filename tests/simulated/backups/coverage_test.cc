@@ -1,5 +1,7 @@
 // What a successful run covered stays in the default restore, whatever other runs do.
 
+#include <gtest/gtest-spi.h>
+
 #include "cli/backup/round_writer.h"
 #include "log/format/step_back.h"
 #include "testkit/simulator/backup_fixture.h"
@@ -159,6 +161,18 @@ TEST(CoveredWrites, TheEndsOfAStoppedStandbyStandInForAFurtherChainThatIsBroken)
   EXPECT_FALSE(run.Attempt(run.BackUp()).ok());
   run.Must(run.Restore({.ends = true}));
   run.ExpectRestored(written);
+}
+
+// The store is then just what it was before that run.
+TEST(OpenBug, ABackupThatLostAllOfItsNewestRunPassesForAnOlderOne) {
+  Backups run;
+  run.Must(run.BackUp());
+  const auto before = run.store.objects;
+  run.WriteToAll();
+  run.Must(run.BackUp());
+  run.store.objects = before;
+  const bool passes = run.Attempt(run.Verify()).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(passes), "passes");
 }
 
 Plan WithFilteredDr() {

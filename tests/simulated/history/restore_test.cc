@@ -184,7 +184,7 @@ TEST(Restores, ShowNoLargeKeyHalfDoneThoughTheyAreKilled) {
     BadDeploy deploy;
     Transaction::Key good;
     deploy.Do(deploy.primary(), true, [&](Transaction& data) {
-      StorePart(data, SampleKey(kLarge, type, 50, Bytes(100'000, 'v')));
+      StorePart(data, SampleKey(kLarge, type, 500, Bytes(10'000, 'v')));
       good = data.Get(kLarge);
     });
     deploy.order.time = deploy.Mark();
