@@ -207,7 +207,8 @@ def test_a_source_that_refuses_polls_for_lack_of_memory_is_still_followed(target
         return data.replace(answer, b"-OOM command not allowed\r\n") if is_full else data
 
     with Relay(source, replies=as_redis_8) as relay:
-        follow(target, relay.address)
+        target.launch(relay.address, "--follow")
+        target.wait_for("Following")
         is_full.append(True)
         call(source, "SET", "late", 1)
         target.end(signal.SIGINT)
