@@ -50,6 +50,7 @@ struct DirectoryState {
   // These two keep the invariants of cluster/members/awaited.h.
   Added<std::map<std::string, PeerEvidence>> peer_evidence;
   Added<CatchUpGoal> catch_up;
+  Added<std::vector<CopyId>> damaged;  // Keeps the invariant of storage/repair/damage_notes.h.
 
   // These follow from the rest, and are not stored.
   uint64_t log_bytes = 0;  // Of the segments.
@@ -82,7 +83,7 @@ struct DirectoryState {
                 rewind_to, widening, committed, grant, ancestors, trimmed_for, accepted_end,
                 sole_source, scrubbed_through_ms, retired, retired, retired, retired, retired,
                 retired, retired, roll_call, leads, suspects, past, mishaps, fork, peer_evidence,
-                catch_up);
+                catch_up, damaged);
 };
 
 // Whether a log with this directory, ending at `last`, has all of its seed.

@@ -42,6 +42,16 @@ Task<> DirectoryCatalog::RecordScrub(WallMs through_ms) {
   co_await directory_.Commit({.scrubbed_through_ms = through_ms}).Get();
 }
 
+std::vector<CopyId> DirectoryCatalog::noted_damage() const {
+  return directory_.state().damaged.value_or(std::vector<CopyId>{});
+}
+
+Task<> DirectoryCatalog::RecordDamage(std::vector<CopyId> extents) {
+  if (directory_.state().settings.level < FormatLevel::kSafeguards) co_return;
+  if (!writable() || context_.LacksNodes()) co_return;
+  co_await directory_.Commit({.damaged = std::move(extents)}).Get();
+}
+
 Task<bool> DirectoryCatalog::Vet(NodeId node, const CopyList& list) {
   return VetCopies(context_, directory_.state(), node, list);
 }

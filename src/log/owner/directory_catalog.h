@@ -23,6 +23,8 @@ class DirectoryCatalog final : public Catalog {
   Task<> Narrow(CopyId extent, BlockSet kept) override;
   WallMs scrubbed_through() const override { return directory_.state().scrubbed_through_ms; }
   Task<> RecordScrub(WallMs through_ms) override;
+  std::vector<CopyId> noted_damage() const override;
+  Task<> RecordDamage(std::vector<CopyId> extents) override;
   bool writable() const override { return context_.writable() && !context_.closed(); }
   Task<bool> Vet(NodeId node, const CopyList& list) override;
 

@@ -34,6 +34,11 @@ class Catalog {
   // Commits that, unless too few nodes are up.
   virtual Task<> RecordScrub(WallMs through_ms) = 0;
 
+  // The extents in which an owner has found a corrupt copy. See DamageNotes.
+  virtual std::vector<CopyId> noted_damage() const { return {}; }
+  // Commits them, if the level and the nodes that are up allow it.
+  virtual Task<> RecordDamage(std::vector<CopyId> /*extents*/) { co_return; }
+
   // Whether this owner may delete copies now. Drafts and the copies listed above are never garbage.
   virtual bool writable() const = 0;
   // Whether a node's other copies are. They may show instead that the log has missed writes.

@@ -198,7 +198,10 @@ void Ledger::Assess(const CopyId& id, const Extent* extent) {
     std::erase_if(damage->second, [extent](const Damage& known) {
       return extent == nullptr || std::ranges::count(extent->holders, known.holder) == 0;
     });
-    if (damage->second.empty()) damage_.erase(damage);
+    if (damage->second.empty()) {
+      corrupt_.erase(id);
+      damage_.erase(damage);
+    }
   }
 
   Wound wound = extent != nullptr ? Examine(*extent) : Wound{};
@@ -370,6 +373,7 @@ bool Ledger::NoteDamage(const CopyId& extent, const Holder& holder, Harm harm) {
     known.push_back({holder, harm});
     Assess(extent, &*current);
   }
+  if (harm == Harm::kCorrupt && corrupt_.insert(extent).second) changed_.Notify();
   return true;
 }
 
@@ -385,6 +389,12 @@ void Ledger::NotePresent(const CopyId& extent, const Holder& holder) {
 size_t Ledger::DamagedCopies(const CopyId& extent) const {
   const auto found = damage_.find(extent);
   return found == damage_.end() ? 0 : found->second.size();
+}
+
+std::vector<CopyId> Ledger::CorruptExtents(size_t most) const {
+  std::vector<CopyId> extents;
+  std::ranges::copy(corrupt_ | std::views::take(most), std::back_inserter(extents));
+  return extents;
 }
 
 size_t Ledger::LostBlocks(const CopyId& extent) const {

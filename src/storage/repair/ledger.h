@@ -42,6 +42,8 @@ class Ledger {
   // The copy is listed at its full length, which says nothing about its contents.
   void NotePresent(const CopyId& extent, const Holder& holder);
   size_t DamagedCopies(const CopyId& extent) const;
+  // In order. Copies that are merely missing do not count, since every owner's survey finds them.
+  std::vector<CopyId> CorruptExtents(size_t most) const;
   size_t LostBlocks(const CopyId& extent) const;
   size_t FailedRebuilds(const CopyId& extent) const;
 
@@ -158,6 +160,7 @@ class Ledger {
   bool reviewed_ = false;  // Since `members_` last changed.
   std::map<CopyId, Extent> open_;
   std::map<CopyId, std::vector<Damage>> damage_;
+  std::set<CopyId> corrupt_;  // Those of its extents in which a copy has been corrupt.
   std::map<CopyId, std::pair<size_t, NodeId>> moves_;
   std::map<NodeId, Survey> surveys_;
   std::set<NodeId> unsurveyed_;

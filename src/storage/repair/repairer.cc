@@ -1,6 +1,7 @@
 #include "storage/repair/repairer.h"
 
 #include "storage/repair/balancer.h"
+#include "storage/repair/damage_notes.h"
 #include "storage/repair/narrower.h"
 #include "storage/repair/rebuilder.h"
 #include "storage/repair/scrub_round.h"
@@ -22,6 +23,7 @@ class OneLog final : public LogRepair {
         rebuilder_(cluster, catalog, ledger_, collector_, pacer),
         scrubber_(cluster, catalog, ledger_),
         scrub_round_(cluster, catalog, ledger_, scrubber_, options.scrub_period),
+        damage_notes_(catalog, ledger_, scrubber_),
         balancer_(cluster, catalog, ledger_, surveyor_, options.delay / 10) {
     gauge_.Add(ledger_);
   }
@@ -69,6 +71,7 @@ class OneLog final : public LogRepair {
   Rebuilder rebuilder_;
   Scrubber scrubber_;
   ScrubRound scrub_round_;
+  DamageNotes damage_notes_;
   Balancer balancer_;
 };
 

@@ -1,6 +1,5 @@
 // The background scrub of whole clusters.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "node/log_messages.h"
@@ -78,7 +77,7 @@ TEST(Scrub, ABadSectorPastTheEndOfAnExtentIsNoDamage) {
   scenario.Finish();
 }
 
-TEST(OpenBug, DamageThatWasFoundIsForgottenWhenItsLogMoves) {
+TEST(Scrub, DamageThatWasFoundIsMendedThoughItsLogMoves) {
   Plan plan = KeepingSite();
   plan.options.repair.scrub_period = 240h;
   Scenario scenario(InOwnStripes(plan));
@@ -98,12 +97,16 @@ TEST(OpenBug, DamageThatWasFoundIsForgottenWhenItsLogMoves) {
   };
   std::ignore = scenario.Attempt(site.CallOwner(kLog, ScrubLog{kLog}));
   ASSERT_TRUE(scenario.RunUntil([&] { return is_found; }, 1min));
-  scenario.Owner(site).machine.Crash();
+  for (int moves = 0; moves < 2; ++moves) {
+    scenario.RunFor(200ms);
+    scenario.Owner(site).machine.Crash();
+    site.BootStopped();
+  }
   scenario.intercept = nullptr;
-  site.BootStopped();
   scenario.RunFor(2min);
   const auto audited = scenario.Attempt(AuditStorage(site, kLog));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(audited.ok()) << audited.error().what(), "lacks a block");
+  EXPECT_TRUE(audited.ok()) << audited.error().what();
+  EXPECT_TRUE(scenario.Attempt(ReadDirectory(site, kLog))->state.damaged.value().empty());
 }
 
 }  // namespace
