@@ -6,8 +6,9 @@ namespace harbor {
 
 // Stores what a log's owner has heard from one peer, for its heirs. See PeerEvidence.
 //
-// What is stored never shows a narrower filter or a higher position than the peer's last answer
-// did, by the time that anything is shipped on that answer.
+// What is stored never shows a narrower filter than the peer's last answer did, by the time that
+// anything is shipped on that answer, unless too few nodes are up to take a write. Shipping waits
+// for the directory in no other case for more than a moment.
 class EvidenceKeeper {
  public:
   EvidenceKeeper(OpenLog& open_log, const Peer& peer) : open_log_(open_log), peer_(peer) {}
@@ -18,10 +19,20 @@ class EvidenceKeeper {
   Task<> StoreWatermark();
 
  private:
+  // What is stored, or about to be.
+  const PeerEvidence* Latest() const;
+  bool IsStoring() const { return storing_ && !storing_->committed.ready(); }
   Task<> Store(Filter filter, Position confirmed);
+  Task<> WaitAMoment();
+
+  struct Storing {
+    PeerEvidence evidence;
+    Future<> committed;
+  };
 
   OpenLog& open_log_;
   const Peer& peer_;
+  std::optional<Storing> storing_;
 };
 
 }  // namespace harbor

@@ -612,6 +612,24 @@ TEST(ReadsOnly, TheLastNodeShowsAllThatWasConfirmedThoughItRestarts) {
   }
 }
 
+TEST(ReadsOnly, APrimaryShipsItsBacklogOnceItsPeerIsBack) {
+  Plan plan = MakePlan();
+  plan.sites[0].nodes = 3;
+  Scenario scenario(plan);
+  scenario.AwaitWatermark(scenario.Write());
+  scenario.RunFor(3s);
+  scenario.world().fabric().Cut("primary", "dr");
+  const Position last = scenario.Write();
+  const Node* owner = &scenario.Owner(scenario.primary());
+  const auto is_another = [owner](const Node& node) { return &node != owner; };
+  std::ranges::find_if(scenario.primary().nodes(), is_another)->machine.Crash();
+  scenario.RunFor(30s);
+  scenario.world().fabric().Heal();
+  scenario.RunFor(30s);
+  EXPECT_GE(scenario.Status(scenario.dr()).last, last);
+  scenario.Finish();
+}
+
 // Clients' ports hold a request that gets kNotOwner, and send it again.
 TEST(ReadsOnly, AWriteIsHeldUnlessNodesStayAway) {
   Scenario scenario(QuietSite({1, 2}, 3));
