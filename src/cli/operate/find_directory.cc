@@ -80,8 +80,13 @@ class Finder {
  private:
   Task<std::optional<DirectoryRemains>> FindLatest(
       std::function<bool(const DirectoryRemains&)> is_wanted) {
+    // Single files of another cluster bring no label with them.
+    const auto is_own_and_wanted = [&](const DirectoryRemains& remains) {
+      const ClusterId writer = remains.replay.directory().state.settings.id;
+      return (writer == search_.cluster || writer == ClusterId{}) && is_wanted(remains);
+    };
     LatestDirectory latest = co_await FindLatestDirectory(network_, copies_.directories,
-                                                          search_.code, std::move(is_wanted));
+                                                          search_.code, is_own_and_wanted);
     for (const auto& [node, error] : latest.unread) {
       found_.failed.insert(node);
     }

@@ -9,6 +9,7 @@
 namespace harbor {
 
 struct DirectorySearch {
+  ClusterId cluster{};
   std::vector<Callee> nodes;
   Code code;
   Epoch epoch{};               // To fence with.

@@ -339,7 +339,8 @@ Task<Recovery> RecoverOnce(Site& site, const View& before, bool damaged, Setting
                 missing);
   CheckFewMissing(missing, emptied, initial.code);
   const Epoch epoch{uint64_t{generation} << kGenerationShift};
-  DirectorySearch search{.code = initial.code,
+  DirectorySearch search{.cluster = cluster,
+                         .code = initial.code,
                          .epoch = epoch,
                          .too_many_lost = MostBlocksOn(emptied, initial.code) > initial.code.m};
   for (const Member& node : live) {
@@ -428,16 +429,21 @@ Task<> ReplaceContents(MetaStore& meta, const View& before, Settings settings,
 // A command that loses to another may have raised the nodes' generation above the winner's. If it
 // gave up then, they would refuse every owner.
 Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, bool force) {
-  for (int attempt = 1;; ++attempt) {
+  Backoff backoff(100ms, 5s);
+  for (int attempts = 0;; co_await backoff.Wait()) {
     const auto [before, damaged] = co_await SalvageView(site.meta());
     auto recovery = co_await Try(RecoverOnce(site, before, damaged, initial, nodes, force));
-    if (recovery.ok() || attempt == kMostAttempts) co_return *recovery;
+    if (recovery.ok()) co_return *recovery;
     auto salvaged = co_await Try(SalvageView(site.meta()));
     if (!salvaged.ok()) co_return *recovery;
     const auto& [after, is_damaged] = *salvaged;
     if (after.RevisionOf(SettingsKey()) == before.RevisionOf(SettingsKey())) co_return *recovery;
-    // The contents that were to be replaced are gone.
-    if (LineageKey(after.settings) != LineageKey(before.settings)) force = false;
+    if (LineageKey(after.settings) != LineageKey(before.settings)) {
+      // The contents that were to be replaced are gone. Each rival does that only once.
+      force = false;
+    } else if (++attempts == kMostAttempts) {
+      co_return *recovery;
+    }
   }
 }
 

@@ -1,6 +1,7 @@
-// Two operators run `recover` at once.
+// Several operators run `recover` at once.
 
 #include "cli/operate/recover.h"
+#include "node/identity_messages.h"
 #include "testkit/simulator/command.h"
 #include "testkit/simulator/lost_etcd_fixture.h"
 
@@ -33,6 +34,37 @@ TEST_P(OverlappingRecovers, LeaveTheSiteServingHoweverTheyTakeTurns) {
     EXPECT_TRUE(commands[0].outcome().ok() || commands[1].outcome().ok());
     EXPECT_GE(scenario_->ReadAll(*site_), last);
   }
+  scenario_->Finish();
+}
+
+// Each time, the first raises the nodes' generation and the rest raise it further. Then it wins.
+TEST_P(OverlappingRecovers, LeaveTheSiteServingHoweverManyTheyAre) {
+  const bool force = GetParam();
+  Start(QuietSite({1, 2}, 4));
+  const Position last = scenario_->Write();
+  if (!force) site_->etcd().Wipe();
+  scenario_->RunFor(3s);
+  size_t raised = 0;
+  scenario_->intercept = [&](const Scenario::Message& message) {
+    if (message.method == RaiseGeneration::kMethod && message.reply != nullptr) ++raised;
+    return Scenario::Fate{};
+  };
+  std::list<Command> commands;
+  for (int i = 0; i < 8; ++i) {
+    commands.emplace_back(std::bind_front(RunRecover, std::ref(*site_), ListedNodes(*site_), force),
+                          1);
+  }
+  for (; !commands.empty(); commands.pop_front()) {
+    for (Command& one : commands) {
+      for (raised = 0; raised < site_->nodes().size() && !one.ended(); scenario_->RunFor(10ms)) {
+        if (one.suspended()) one.Resume(1);
+      }
+    }
+    commands.front().Resume();
+    ASSERT_TRUE(scenario_->RunUntil([&] { return commands.front().ended(); }, 60s));
+    EXPECT_TRUE(commands.front().outcome().ok());
+  }
+  EXPECT_GE(scenario_->ReadAll(*site_), last);
   scenario_->Finish();
 }
 
