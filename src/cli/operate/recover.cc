@@ -9,6 +9,7 @@
 #include "cluster/members/old_etcd.h"
 #include "cluster/members/record_upkeep.h"
 #include "cluster/members/role_transition.h"
+#include "core/runtime/backoff.h"
 #include "node/identity_messages.h"
 #include "node/roster.h"
 #include "storage/blocks/directory_listing.h"

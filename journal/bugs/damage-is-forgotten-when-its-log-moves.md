@@ -1,0 +1,17 @@
+# Known damage was forgotten when its log moved
+
+**Found by** a model that reviewed 0.4.0's design.
+
+**Showed** The scrub found a corrupt copy, and the log's owner died before the rebuild. The copy stayed corrupt until the scrub's next round, a week later by default.
+
+**Cause** Only the owner's memory had it.
+
+**Fix** The directory notes the extents that have a corrupt copy. An heir checks their copies, and keeps each note until it has mended the extent or found it intact. Missing copies need no note, since every heir lists them.
+At most 1,024 extents of a log are noted at a time. Nothing can be noted while too few nodes are up to commit.
+
+The same review held it against repair that an unfinished table is not rebuilt while it waits for space. Nothing was changed there. A merge gives its table up after at most 9 s, as `SlowTable.GivesItsSpaceBackIfFullDisksRefuseTheRest` shows.
+A flush does wait, but its entries stay in the log until the table is whole. So no data has less margin meanwhile, and a rebuild would lack the same space.
+
+**Test** `Scrub.DamageThatWasFoundIsMendedThoughItsLogMoves`, which was an expected failure.
+
+**Cost** It needs level 3. At most one edit a second, while damage is being found or mended.
