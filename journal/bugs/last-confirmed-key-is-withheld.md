@@ -7,12 +7,11 @@
 **Cause** A lander confirmed a batch before its holders heard of the commit, and a busy one told them only every 50 ms. The last holder could not tell that stripe from a torn one. A sink's own stripes were told in the same way.
 
 **Fix** On a standby that keeps whole copies, an append succeeds only once m+1 holders have answered the note of its commit. If too few do, it fails as any commit may, and is repeated in the spare extent.
-Holders keep that note in memory, so a last node that had also restarted still withheld the stripe. From level 3 on, an extent with fewer than five holders commits an empty stripe instead. Any block proves that the stripe before it was committed.
+Holders keep the note in memory, so a last node that has also restarted still withholds the stripe until another starts.
 
-**Test** `ReadsOnly.TheLastNodeShowsAllThatABusyStreamConfirmed`, `ReadsOnly.TheLastNodeShowsAllThatWasConfirmedThoughItRestarts`, and `TELL_LATE` in `testkit/model/takeover.pml`.
+**Test** `ReadsOnly.TheLastNodeShowsAllThatABusyStreamConfirmed`, and `TELL_LATE` in `testkit/model/takeover.pml`.
 
 **Wrong guesses** That one write just before the deaths would show it. After a lull, the holders were told at once.
 
 **Cost** One round trip within the site, with no sync, and one message to each holder, for each commit of a `3x` standby. Primaries and other codes pay nothing.
 With both sites on one machine, one client's `SET` and `HARBOR.WAIT` took a median of 6.86 to 6.88 ms before, and 6.85 to 6.88 ms after, in three runs each. A real network and a heavy load were not tried.
-The empty stripe came later. It costs a standby of three or four nodes a second round of syncs for each commit.

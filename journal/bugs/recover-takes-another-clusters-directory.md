@@ -2,7 +2,7 @@
 
 **Found by** a model reading the manual's caveats.
 
-**Showed** A directory's file from a cluster with the same node names was copied among one node's blocks. `recover` took it for the log's latest.
+**Showed** A directory's file from a cluster with the same node names was copied among one node's blocks. `recover` took it for the log's latest, and refused to go on. By reading, it would have accepted one whose settings were not the latest.
 
 **Cause** A folder has a label, but a single file brings none with it. `recover` compared the cluster's id only with that of the directory which had the latest settings.
 

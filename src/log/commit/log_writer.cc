@@ -43,7 +43,8 @@ Task<> LogWriter::Append(std::vector<Chunk> chunks) {
     if (WantsToMove() && SpareReady()) MoveToSpare();
     stripe.predecessor = predecessor_;
     stripe.whole = open_->Whole().to_ullong();
-    if (co_await open_->Append(PackStripe(stripe), TellingOfCommits())) break;
+    using enum ExtentWriter::Telling;
+    if (co_await open_->Append(PackStripe(stripe), TellsOfEachCommit() ? kHolders : kNone)) break;
   }
   NoteStageSince("commit", began);
   predecessor_.reset();
@@ -96,14 +97,9 @@ uint64_t LogWriter::LengthOf(const Extent& recorded) const {
 }
 
 // What a standby has confirmed must be readable from its last node. Other codes have trailers.
-ExtentWriter::Telling LogWriter::TellingOfCommits() const {
-  using enum ExtentWriter::Telling;
+bool LogWriter::TellsOfEachCommit() const {
   const Settings& settings = context_.cluster.settings();
-  const Code code = settings.code;
-  if (code.k > 1 || !settings.TakesEntries() || IsBranchLog(context_.claim.log())) return kNone;
-  // Otherwise m deaths leave an heir enough nodes to store the last stripe again.
-  const bool is_small = open_->extent().extras() < code.m;
-  return is_small && settings.level >= FormatLevel::kSafeguards ? kDisks : kHolders;
+  return settings.code.k == 1 && settings.TakesEntries() && !IsBranchLog(context_.claim.log());
 }
 
 bool LogWriter::WantsToMove() const {
@@ -183,7 +179,7 @@ Task<> LogWriter::TellOfLastCommits() {
       co_await committed_.Wait();
     }
     told = segment_.last;
-    if (TellingOfCommits() != ExtentWriter::Telling::kNone) continue;
+    if (TellsOfEachCommit()) continue;
     const Extent& extent = open_->extent();
     for (const Holder& holder : extent.holders) {
       // A call is sent at once.

@@ -42,7 +42,7 @@ class LogWriter {
   Task<> CatchUpExtras();
 
  private:
-  ExtentWriter::Telling TellingOfCommits() const;
+  bool TellsOfEachCommit() const;
   bool WantsToMove() const;
   bool SpareReady() const { return spare_ && spare_->Sound(); }
   void MoveToSpare();

@@ -89,7 +89,7 @@ Task<bool> ExtentWriter::Append(Bytes payload, Telling telling) {
   Extent& extent = fresh_.extent;
   const size_t payload_bytes = payload.size();
   const CommitRule rule(cluster_.settings().code, extent);
-  const bool trailer = rule.HasTrailerAt(extent.length) || telling == Telling::kDisks;
+  const bool trailer = rule.HasTrailerAt(extent.length);
   uint64_t end = 0;
   try {
     end = co_await Commit(extent.length, std::move(payload));

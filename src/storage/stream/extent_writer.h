@@ -22,9 +22,8 @@ Task<> AppendToHolders(Cluster& cluster, const Extent& extent, uint64_t offset,
 class ExtentWriter {
  public:
   // With kHolders, an append succeeds only once m+1 holders know that it is committed. So whichever
-  // m nodes die, an heir that can only read need not withhold it. With kDisks they store
-  // that, as an empty stripe after it, and so still know it after a restart.
-  enum class Telling : uint8_t { kNone, kHolders, kDisks };
+  // m nodes die, an heir that can only read need not withhold it.
+  enum class Telling : uint8_t { kNone, kHolders };
 
   ExtentWriter(Cluster& cluster, DraftExtent fresh, FeedOptions options);
 

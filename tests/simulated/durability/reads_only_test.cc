@@ -586,32 +586,6 @@ TEST(ReadsOnly, TheLastNodeShowsAllThatABusyStreamConfirmed) {
   EXPECT_EQ(withheld, 0);
 }
 
-TEST(ReadsOnly, TheLastNodeShowsAllThatWasConfirmedThoughItRestarts) {
-  for (const bool landing : {false, true}) {
-    for (size_t survivor = 0; survivor < 3; ++survivor) {
-      Scenario scenario(NarrowStandby({1, 2}, landing));
-      Site& dr = scenario.dr();
-      scenario.AwaitWatermark(scenario.Write());
-      scenario.RunFor(3s);
-      dr.etcd().down = true;  // So that no mark vouches for the write.
-      const Position confirmed = scenario.Write();
-      scenario.AwaitWatermark(confirmed);
-      for (Site& site : scenario.sites()) {
-        for (Node& node : site.nodes()) {
-          node.machine.LosePower();
-        }
-      }
-      dr.etcd().down = false;
-      dr.Boot(*std::next(dr.nodes().begin(), survivor));
-      scenario.RunFor(60s);
-      const ReadLogEntries request{.log = kLog, .from = confirmed, .sure_only = true};
-      const auto read = scenario.Attempt(dr.CallOwner(kLog, request));
-      EXPECT_TRUE(read.ok()) << landing << survivor << read.error().what();
-      scenario.Finish();
-    }
-  }
-}
-
 TEST(ReadsOnly, APrimaryShipsItsBacklogOnceItsPeerIsBack) {
   Plan plan = MakePlan();
   plan.sites[0].nodes = 3;

@@ -1,7 +1,7 @@
 // Several operators run `recover` at once.
 
 #include "cli/operate/recover.h"
-#include "node/identity_messages.h"
+#include "storage/blocks/directory_listing.h"
 #include "testkit/simulator/command.h"
 #include "testkit/simulator/lost_etcd_fixture.h"
 
@@ -37,16 +37,16 @@ TEST_P(OverlappingRecovers, LeaveTheSiteServingHoweverTheyTakeTurns) {
   scenario_->Finish();
 }
 
-// Each time, the first raises the nodes' generation and the rest raise it further. Then it wins.
+// Each time, the first fences the nodes, and the rest fence them further. Then it wins.
 TEST_P(OverlappingRecovers, LeaveTheSiteServingHoweverManyTheyAre) {
   const bool force = GetParam();
   Start(QuietSite({1, 2}, 4));
   const Position last = scenario_->Write();
   if (!force) site_->etcd().Wipe();
   scenario_->RunFor(3s);
-  size_t raised = 0;
+  size_t fenced = 0;
   scenario_->intercept = [&](const Scenario::Message& message) {
-    if (message.method == RaiseGeneration::kMethod && message.reply != nullptr) ++raised;
+    if (message.method == SummarizeCopies::kMethod && message.reply != nullptr) ++fenced;
     return Scenario::Fate{};
   };
   std::list<Command> commands;
@@ -56,7 +56,7 @@ TEST_P(OverlappingRecovers, LeaveTheSiteServingHoweverManyTheyAre) {
   }
   for (; !commands.empty(); commands.pop_front()) {
     for (Command& one : commands) {
-      for (raised = 0; raised < site_->nodes().size() && !one.ended(); scenario_->RunFor(10ms)) {
+      for (fenced = 0; fenced < site_->nodes().size() && !one.ended(); scenario_->RunFor(10ms)) {
         if (one.suspended()) one.Resume(1);
       }
     }
