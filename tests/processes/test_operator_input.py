@@ -73,3 +73,8 @@ def test_effects_are_named_as_the_docs_say(init_site):
              for effect, words in zip(line["effects"], entry[2])}
     section = (DOCS / "reference/cli.md").read_text().partition("## Reading a log")[2]
     assert names == set(re.findall(r"^\| `(\w+)` \|.*\| `(\w+)` \|$", section, re.MULTILINE))
+
+
+def test_accept_loss_says_that_a_log_does_not_exist(init_site):
+    site = init_site("east", "--role", "primary", "--nodes", 3, "--logs", 1).start_all()
+    assert "there is no log 7" in site.run("accept-loss", "--log", 7, expect=2).stderr

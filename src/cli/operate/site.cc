@@ -100,13 +100,17 @@ Task<> Site::UntilOwnerChanges(LogId log, Epoch epoch) {
   }
 }
 
-Task<Bytes> Site::SendToOwner(LogId log, std::string_view method, Bytes body, CallOptions options,
-                              Duration patience) {
-  if (view_.settings.version == 0) co_await RefreshUnlessReadSince(Instant::min());
+void Site::RequireLog(LogId log) const {
   if (Raw(log) >= view_.settings.logs && view_.OwnerOf(log).epoch == Epoch{}) {
     Fail(Fault::kInvalid, "there is no log {}: {} has logs 0 to {}", Raw(log), name_,
          view_.settings.logs - 1);
   }
+}
+
+Task<Bytes> Site::SendToOwner(LogId log, std::string_view method, Bytes body, CallOptions options,
+                              Duration patience) {
+  if (view_.settings.version == 0) co_await RefreshUnlessReadSince(Instant::min());
+  RequireLog(log);
 
   std::optional<Instant> give_up_at;
   while (true) {

@@ -88,6 +88,8 @@ class Site {
   Task<LogDescription> Describe(LogId log, uint64_t version, Duration patience = kPatience);
   // Every log, once it has bound the settings in the view.
   Task<std::vector<LogDescription>> DescribeLogs(Duration patience = kPatience);
+  // Throws kInvalid if the view has no such log.
+  void RequireLog(LogId log) const;
 
  private:
   Task<Bytes> SendToOwner(LogId log, std::string_view method, Bytes body, CallOptions options,

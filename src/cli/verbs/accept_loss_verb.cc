@@ -26,6 +26,7 @@ class AcceptLossVerb : public Verb {
     Admin admin(path_);
     std::vector<LogStatus> logs = admin.Run(admin.site().HeldLogs());
     if (logs.empty()) Fail(Fault::kUnavailable, "no node that holds a log answers; start them");
+    if (request_.log) admin.site().RequireLog(LogId{*request_.log});
     const std::set<LogId> waiting = request_.log ? std::set<LogId>{} : WaitingForLostStreams(logs);
     const std::set<uint32_t> unsettled = Unsettled(logs, admin.view().settings.logs);
     std::erase_if(logs, [this](const LogStatus& log) {
