@@ -8,11 +8,11 @@ cleanly with 321 of 400 keys. So does a single scan that opens each connection o
 **Cause** A node failed one `SCAN` on each connection that was older than a move. It knew nothing of the scans that had begun on other nodes.
 
 **Fix** Each node remembers its last 4,096 `SCAN 0`s, by user, host and options. At the first `SCAN 0` after it has lost a log, it asks the other owners for theirs.
-Each start that another node saw before the move, and that this node has not seen, fails one such `SCAN 0` here. It also fails while an owner does not answer.
+Each start that another node saw before the move, and that this node has not seen, fails one such `SCAN 0` here, up to two. It also fails while an owner does not answer.
 
 **Test** `BegunScansTest.*`, and `test_a_scan_that_a_move_overtook_fails_on_a_new_connection`, which fails on 0.4.0.
 
-**Cost** One call to each owner after a move. A scan that was given up before it reached this node causes one needless error within an hour of a move, and at most four if many were alike.
+**Cost** One call to each owner after a move. A scan that was given up before it reached this node causes one needless error within an hour of a move, and at most two if many were alike.
 
 ## What is left
 

@@ -8,7 +8,7 @@ namespace {
 
 constexpr size_t kMostStarts = 4096;
 // A scan that was given up looks overtaken too. These bound the errors that it causes.
-constexpr int kMostAlike = 4;
+constexpr int kMostAlike = 2;
 constexpr Duration kLongestScan = 1h;
 
 }  // namespace
