@@ -83,7 +83,9 @@ struct Client {
   // A hash of its user and host, which is all that a program's connections are known to share.
   uint64_t Sender() const;
   // A branch has no peer, and an application must run there unchanged. So its commit is enough.
-  Service service() const { return {confirms && node.branch() == nullptr, follows}; }
+  Service service() const {
+    return {confirms && node.branch() == nullptr, follows, access < Access::kReadWrite};
+  }
   // It follows the primary, which is not this cluster.
   bool BelongsElsewhere() const { return follows && !KeepsFollowers(node.view().settings); }
   Route RouteOf(LogId log) const { return node.RouteOf(log, follows); }

@@ -271,6 +271,8 @@ bool LogQueue::LaunchFirst() {
 
 void LogQueue::Send(Work& work) {
   work.open = false;
+  // A log that has opened anew must check the watches in its own turn.
+  if (std::exchange(work.tried_in, served_).lock() != served_) work.reads_first = false;
   const bool reading = flying_.empty() && !work.submits();
   const Settings& settings = served_->settings();
   const bool notes_keys = settings.TakesWrites() && (RecentKeys::AreNeeded(settings) ||
@@ -278,6 +280,8 @@ void LogQueue::Send(Work& work) {
   RequestJob::Plan plan{work.list, work.first, work.refusal, work.prepaid_bytes, notes_keys};
   plan.account = Account{client_id_};
   plan.only_first = work.reads_first;
+  using Reader = RequestJob::Plan::Reader;
+  if (work.service.only_reads) plan.reader = reading ? Reader::kBeside : Reader::kInTurn;
   if (work.may_block) plan.waiter = presence_;
   if (blocked_) {
     plan.blocking = blocked_->NextTry();

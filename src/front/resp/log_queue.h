@@ -93,6 +93,7 @@ class LogQueue {
     size_t prepaid_bytes = 0;  // For replies, after the node had no room for them.
     Instant give_up = kNever;
     bool reads_first = false;  // Its next request runs by itself, beside the log's writes.
+    std::weak_ptr<ServedLog> tried_in;
     bool may_block = false;
 
     bool submits() const { return list->writes() && refusal.empty() && !reads_first; }

@@ -27,6 +27,7 @@ struct Route {
 struct Service {
   bool confirms = false;
   bool follows = false;
+  bool only_reads = false;
 
   bool operator==(const Service&) const = default;
 };

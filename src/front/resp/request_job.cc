@@ -4,6 +4,7 @@
 
 #include "front/resp/read_hints.h"
 #include "front/resp/recent_keys.h"
+#include "log/state/watch_table.h"
 
 namespace harbor::resp {
 namespace {
@@ -50,7 +51,7 @@ bool RequestJob::complete() const {
 }
 
 void RequestJob::Answer(const RequestList::Request& request, Transaction& transaction) {
-  const bool writes = request.writes();
+  const bool writes = request.writes() && plan_.reader == Plan::Reader::kNo;
   // A read's first try takes nothing, and a client that has only stopped sending may want it.
   found_client_gone_ = plan_.waiter && (writes || blocking_.again) && plan_.waiter->HasEnded();
   if (found_client_gone_) return;
@@ -64,7 +65,7 @@ void RequestJob::Answer(const RequestList::Request& request, Transaction& transa
     answers_.text.resize(reply_start_);
   };
   try {
-    if (writes && !plan_.refusal.empty()) {
+    if (request.writes() && !plan_.refusal.empty()) {
       request.Refuse(plan_.refusal, reply);
       NoteError(plan_.refusal);
     } else {
@@ -115,8 +116,15 @@ void RequestJob::EndEntry(Transaction& transaction) {
   answers_.changed_keys.insert(answers_.changed_keys.end(), changed.begin(), changed.end());
 }
 
+bool RequestJob::HasChanged(const KeyWatch& watch, Transaction& transaction) const {
+  if (plan_.reader != Plan::Reader::kBeside) return transaction.Changed(watch);
+  // The try in turn has found the watch to be this log's.
+  return watch.HasSeenChange() ||
+         (!watch.deadline.never() && transaction.Get(watch.key).type == KeyType::kNone);
+}
+
 void RequestJob::RunMulti(const Multi& multi, Transaction& transaction, Reply& reply) {
-  const auto changed = [&](const auto& watch) { return transaction.Changed(*watch); };
+  const auto changed = [&](const auto& watch) { return HasChanged(*watch, transaction); };
   if (std::ranges::any_of(multi.watches, changed)) return reply.NilArray();
   if (multi.watches.empty() && multi.commands.writes() &&
       context_->lost_watches.Take(multi.sender, multi.slot)) {
@@ -135,6 +143,8 @@ void RequestJob::RunCommand(const RequestList& list, const RequestList::Request&
                             Transaction& transaction, Reply& reply) {
   const Args args = list.ArgsOf(request, args_);
   if (request.command == nullptr) return reply.Encoded(args[0]);
+  const bool is_script = request.command->keys.counted;
+  if (is_script && plan_.reader == Plan::Reader::kInTurn) throw TurnTooLong(0);
   std::vector<size_t>* used = plan_.notes_keys ? &used_keys_ : nullptr;
   KeeperTally* tally = tally_ ? &*tally_ : nullptr;
   try {

@@ -58,6 +58,9 @@ class RequestJob final : public Job, private Reply::Bound {
     std::shared_ptr<const Keepers> keepers;  // For a confirming user.
     Account account{};
     bool only_first = false;
+    // A read-only user comes into the log's turn only to have its watches checked. What would take
+    // long there is then done beside the writes.
+    enum class Reader : uint8_t { kNo, kInTurn, kBeside } reader = Reader::kNo;
     // If the list is one command that may block: its client, and what its last try left.
     std::shared_ptr<Presence> waiter;
     BlockingState blocking;
@@ -96,6 +99,7 @@ class RequestJob final : public Job, private Reply::Bound {
 
   Budget& budget() const { return context_->BudgetFor(plan_.keepers != nullptr); }
   void Answer(const RequestList::Request& request, Transaction& transaction);
+  bool HasChanged(const KeyWatch& watch, Transaction& transaction) const;
   void RunMulti(const Multi& multi, Transaction& transaction, Reply& reply);
   void RunCommand(const RequestList& list, const RequestList::Request& request,
                   Transaction& transaction, Reply& reply);

@@ -43,6 +43,33 @@ TEST_F(LoginTest, ARememberedPasswordLetsNoOtherIn) {
   EXPECT_THAT(Ask(Connect(), "AUTH nobody secret"), StartsWith("-WRONGPASS"));
 }
 
+TEST_F(LoginTest, AReadOnlyUsersWatchedScriptRunsBesideTheWrites) {
+  const std::pair<std::function<void()>, std::string> meanwhile[] = {
+      {[] {}, "*1 $1 1"},
+      {[this] { Ask(Connect(), "AUTH secret;SET b 2"); }, "*-1"},
+      {[this] { world.RunFor(101s); }, "*-1"},
+      {[this] {
+         router.Close(0);
+         router.Open(0);
+       },
+       "*-1"}};
+  for (const auto& [event, reply] : meanwhile) {
+    Ask(Connect(), "AUTH secret;SET b 1 EX 100");
+    Caller& reader = Connect();
+    ASSERT_EQ(Ask(reader, "AUTH reader secret;WATCH b"), "+OK +OK");
+    FakeLog& log = router.log(0);
+    log.manual = true;
+    reader.Ask("MULTI;EVAL \"return redis.call('GET','b')\" 1 b;EXEC");
+    log.RunNext();
+    ASSERT_EQ(reader.Replies(), "");
+    ASSERT_TRUE(log.pending.at(0).read);
+    log.manual = false;
+    event();
+    if (!router.log(0).pending.empty()) router.log(0).RunNext();
+    EXPECT_EQ(reader.Replies(), reply);
+  }
+}
+
 TEST_F(LoginTest, EachLevelHasItsCommands) {
   EXPECT_THAT(Ask(Connect(), "HELLO 3 AUTH reader secret;GET b;MULTI;DEL b;EXEC"),
               MatchesRegex("%7 .* _ \\+OK -NOPERM .*'del'.* -EXECABORT .*"));

@@ -9,14 +9,14 @@ std::shared_ptr<KeyWatch> WatchTable::Watch(BytesView key, Deadline deadline) {
   std::weak_ptr<EffectCounts>& slot = changes_[Bytes(key)];
   std::shared_ptr<EffectCounts> counts = slot.lock();
   if (!counts) slot = counts = std::make_shared<EffectCounts>();
-  return std::make_shared<KeyWatch>(KeyWatch{Bytes(key), deadline, counts, *counts});
+  return std::make_shared<KeyWatch>(
+      KeyWatch{Bytes(key), deadline, counts, counts->changes, counts->notes});
 }
 
 bool WatchTable::Changed(const KeyWatch& watch) const {
   const auto found = changes_.find(watch.key);
-  return found == changes_.end() || found->second.lock() != watch.counts ||
-         watch.counts->changes != watch.at_start.changes ||
-         (watch.sees_notes && watch.counts->notes != watch.at_start.notes);
+  return found == changes_.end() || found->second.lock() != watch.counts || watch.HasSeenChange() ||
+         (watch.sees_notes && watch.counts->notes != watch.notes_at_start);
 }
 
 void WatchTable::NoteEffects(BytesView effects) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 
 #include "log/state/transaction.h"
@@ -7,8 +8,8 @@
 namespace harbor {
 
 struct EffectCounts {
-  uint64_t changes = 0;
-  uint64_t notes = 0;
+  std::atomic<uint64_t> changes = 0;
+  std::atomic<uint64_t> notes = 0;
 };
 
 // May be dropped on any thread.
@@ -16,8 +17,12 @@ struct KeyWatch {
   Bytes key;
   Deadline deadline;  // Of the key, when the watch began.
   std::shared_ptr<const EffectCounts> counts;
-  EffectCounts at_start;
+  uint64_t changes_at_start = 0;
+  uint64_t notes_at_start = 0;
   bool sees_notes = false;  // A client's watch does not, as in Redis.
+
+  // For any thread. It knows only of the changes that its own table has seen.
+  bool HasSeenChange() const { return counts->changes != changes_at_start; }
 };
 
 // Counts the changes to the keys that are being watched.
