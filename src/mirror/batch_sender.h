@@ -30,8 +30,8 @@ class BatchSender {
   BatchSender(OpenLog& open_log, const Peer& peer, PeerLink& link, const MirrorOptions& options,
               std::function<void(Position)> confirmed);
 
-  // So that the first batch tells the log's time, since it may be the last.
-  void HearSink(const SinkTime& time, Instant asked_at) { clocks_.HearSink(time, asked_at); }
+  // Probes compare clocks too. So the first batch tells the log's time, and a pause hides no gap.
+  ClockComparison& clocks() { return clocks_; }
   // Returns when the sink should be asked again, and throws on trouble.
   Task<> Run(Terms terms);
 

@@ -53,6 +53,7 @@ void ClockComparison::HearSink(const SinkTime& sink, Instant asked_at) {
   const int64_t drift_ms = drift_.TakeMs(Now());
   ahead_->least_ms = std::clamp(ahead_->least_ms - drift_ms, least_ms, most_ms);
   ahead_->most_ms = std::clamp(ahead_->most_ms + drift_ms, least_ms, most_ms);
+  ahead_->heard_at = Now();
   if (!ClocksAgree(ahead_->least_ms, ahead_->most_ms)) return;
 
   clock.HearPeer(sink.site.Plus(on_arrival_ms - std::midpoint(ahead_->least_ms, ahead_->most_ms)));
@@ -73,11 +74,14 @@ std::optional<SourceTime> ClockComparison::ForSink() const {
       !ClocksAgree(ahead_->least_ms, ahead_->most_ms)) {
     return std::nullopt;
   }
-  SourceTime time{ahead_->sink_base, own.Plus(ahead_->least_ms - own.steady_ms),
-                  open_log_.executor.clock().KnownLeads(), ahead_->most_ms - ahead_->least_ms,
+  // The sink may have been out of reach for long.
+  const int64_t drift_ms = DriftIn(Now() - ahead_->heard_at) / 1ms;
+  const int64_t least_ms = ahead_->least_ms - drift_ms;
+  SourceTime time{ahead_->sink_base, own.Plus(least_ms - own.steady_ms),
+                  open_log_.executor.clock().KnownLeads(), ahead_->most_ms + drift_ms - least_ms,
                   ahead_->sink_ruler};
   for (Lead& lead : time.leads) {
-    lead.ms += ahead_->least_ms;
+    lead.ms += least_ms;
   }
   return time;
 }
@@ -95,7 +99,8 @@ void HearSource(OpenLog& open_log, const SourceTime& source) {
   if (!clock.agreed() || !clock.base().IsSameAs(source.sink_base)) return;
   clock.HearPeer(source.site.Plus(clock.Steady() + source.slack_ms / 2));
   const std::optional<MsRange> ahead = clock.RulerAhead(source.sink_ruler, clock.Steady());
-  if (!ahead) return;
+  if (!ahead || source.leads.empty()) return;
+  open_log.executor.clock().NoteSourcesSpell(source.leads.back().spell);
   for (Lead lead : source.leads) {
     lead.ms += ahead->least_ms;
     open_log.executor.clock().Hear(lead, source.slack_ms + ahead->most_ms - ahead->least_ms);

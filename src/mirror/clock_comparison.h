@@ -1,7 +1,8 @@
 #pragma once
 
-// How two sites tell each other a log's leads, by the round trips of batches. So a standby knows
-// the log's time, and either site can measure the other's outage, without trusting any wall clock.
+// How two sites tell each other a log's leads, by the round trips of probes and batches. So a
+// standby knows the log's time, and either site can measure the other's outage, without trusting
+// any wall clock.
 
 #include "cluster/members/clock.h"
 #include "log/format/leads.h"
@@ -22,8 +23,8 @@ struct SinkTime {
 struct SourceTime {
   TimeBase sink_base;  // Of that steady time.
   SiteTime site;
-  std::vector<Lead> leads;
-  int64_t slack_ms = 0;  // By how much all of these may be too low.
+  std::vector<Lead> leads;  // That of the source's present spell comes last.
+  int64_t slack_ms = 0;     // By how much all of these may be too low.
   RulerId sink_ruler{};
   HARBOR_FIELDS(sink_base, site, leads, slack_ms, sink_ruler);
 };
@@ -46,6 +47,7 @@ class ClockComparison {
     int64_t least_ms = 0;
     int64_t most_ms = 0;
     Instant since = Now();
+    Instant heard_at = since;
   };
 
   OpenLog& open_log_;

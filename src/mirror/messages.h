@@ -108,8 +108,9 @@ struct Probe {
   ReignNews news;
   bool awaits_room = false;     // What the source last sent was refused with kNoSpace.
   Added<CatchUpGoal> catch_up;  // From a primary that awaits the sink.
+  Added<SourceTime> time;       // As in a batch, since none may follow.
   HARBOR_FIELDS(route, last, last_term, source_name, source_addresses, to_join, news, awaits_room,
-                catch_up);
+                catch_up, time);
 };
 
 // Tells a peer that is new, or holds other data, that the sender has the history of an earlier

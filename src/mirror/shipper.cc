@@ -131,6 +131,7 @@ Task<> Shipper::Converse(Locate locate) {
 
   const Position shared = SharedPosition(sink, held);
   if (!IsKnownPeer()) co_return co_await RecordPeer();
+  if (sink.time && sink.takes_entries) sender_.clocks().HearSink(*sink.time, asked_at);
   const bool needs_seed = shared + 1 < FirstShippable(sink) || (sink.wants_rows && held > 0);
   seeding_ = sink.seed.copying || (sink.last == 0 && needs_seed) || shared < sink.seed.ready_at;
   ready_at_ = sink.seed.ready_at;
@@ -162,7 +163,6 @@ Task<> Shipper::Converse(Locate locate) {
   if (sink.lacks_room) throw DisksAreFull();
   if (sink.seed.copying || needs_seed) co_return co_await Seed(sink);
 
-  if (sink.time) sender_.HearSink(*sink.time, asked_at);
   co_await sender_.Run({*sink_, route_, filter_, shared + 1, held, sink.level});
 }
 
@@ -190,6 +190,7 @@ Task<SinkState> Shipper::Ask(Position last, Reign to_join) {
   if (const Word word = to_join.empty() ? Word{} : WordToSend(cluster_)) probe.news.awaited = *word;
   probe.awaits_room = awaits_room_;
   probe.catch_up = goal_;
+  if (auto time = sender_.clocks().ForSink()) probe.time = std::move(*time);
   Gather<SinkState> call;
   // On the batches' own connection, so that a dead one is found out and replaced.
   call.Add(0,

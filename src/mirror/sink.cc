@@ -48,6 +48,7 @@ Future<SinkState> Sink::Answer(Probe probe) { return Start(scope_, Describe(std:
 Task<SinkState> Sink::Describe(Probe probe) {
   co_await YieldIfOutranked(open_log_, probe.news);
   sources_.NoteCall(probe.route.from, {probe.source_name, probe.source_addresses});
+  if (probe.time && open_log_.state().settings.TakesEntries()) HearSource(open_log_, *probe.time);
   std::optional<std::string> damage = open_log_.landed.WhyUnsound();
   if (!damage) {
     // Below full width the log's tail is not stored widely enough to be claimed.

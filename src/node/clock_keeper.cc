@@ -87,6 +87,8 @@ size_t CountMachines(const View& view, bool (*counts)(const Member&)) {
   return machines.count();
 }
 
+Duration OverMonotonic(WallMs now_ms) { return 1ms * now_ms - Now().time_since_epoch(); }
+
 uint64_t NewClockId() { return Random() | 1; }
 
 // The steady time that makes the date this far ahead of the present steady time.
@@ -135,19 +137,31 @@ RulerChart& ClockKeeper::VouchedChart() {
 }
 
 // Nodes that were out of reach while the others booted have an earlier clock, which gives way.
-void ClockKeeper::KeepBestClock(Poll& poll) {
+ClockKeeper::Poll ClockKeeper::OfBestClock(Poll poll) {
   const Sample best = std::ranges::max(poll, {}, [](const Sample& sample) {
     return std::tuple(sample.basis, sample.base.generation, sample.base.revision, sample.base.id);
   });
   std::erase_if(poll, [&best](const Sample& other) {
     return other.basis != best.basis || !other.base.IsSameAs(best.base);
   });
+  return poll;
+}
+
+// At most. It is measured against the ruler's lower bound, which a slow answer does not move.
+int64_t ClockKeeper::MachineAheadMs(const Sample& sample) const {
+  return std::chrono::ceil<std::chrono::milliseconds>(sample.machine - bounds().least()) / 1ms;
+}
+
+void ClockKeeper::NoteMachines(const Poll& poll) {
+  const int64_t most_ms = MostMachines(poll, clock_.DateLeadMs());
+  clock_.SetMachinesAhead({most_ms - bounds().width() / 1ms, most_ms});
 }
 
 // Of two in the middle, the nearer to `in_a_tie`: half of the votes move nothing.
-int64_t ClockKeeper::MostMachines(const Poll& poll, int64_t in_a_tie) {
+int64_t ClockKeeper::MostMachines(const Poll& poll, int64_t in_a_tie) const {
   std::vector<int64_t> votes;
-  std::ranges::transform(poll, std::back_inserter(votes), &Sample::machine_ms);
+  std::ranges::transform(poll, std::back_inserter(votes),
+                         std::bind_front(&ClockKeeper::MachineAheadMs, this));
   std::ranges::sort(votes);
   return std::clamp(in_a_tie, votes[(votes.size() - 1) / 2], votes[votes.size() / 2]);
 }
@@ -195,9 +209,10 @@ Task<> ClockKeeper::Agree() {
         std::ignore = co_await Try(Found());
       }
     } else {
-      KeepBestClock(poll);
-      const Sample best = Middle(std::move(poll));
+      const Sample best = Middle(OfBestClock(poll));
       Take(best, enough ? Basis::kAgreement : best.basis);
+      // The settings leave out steps of under a second.
+      if (enough) NoteMachines(poll);
     }
     if (clock_.agreed()) co_return;
     co_await Sleep(seems_booted ? kBootRetry : kRetry);
@@ -327,7 +342,7 @@ Task<ClockKeeper::Sample> ClockKeeper::Ask(NodeId node) {
                    read.base,
                    fix,
                    read.chart.SeenFrom(most_ahead - trip - kRounding, most_ahead + kRounding),
-                   machine_ms - LeastSteady(),
+                   OverMonotonic(machine_ms),
                    read.holder,
                    read.defers};
 }
@@ -357,16 +372,14 @@ Task<ClockKeeper::Poll> ClockKeeper::AskOthers(size_t count, bool hurry) {
     if (hurry && poll.size() == 2) deadline = Now() + kRetry;
   }
   poll.push_back(
-      {basis_, clock_.base(), clock_.fix(), clock_.chart(), WallNow() - LeastSteady(), Holder()});
+      {basis_, clock_.base(), clock_.fix(), clock_.chart(), OverMonotonic(WallNow()), Holder()});
   co_return poll;
 }
 
-void ClockKeeper::CheckAgainst(Poll poll) {
-  const int64_t machines_ms = MostMachines(poll, clock_.DateLeadMs());
-  KeepBestClock(poll);
-  const Sample others = Middle(std::move(poll));
+void ClockKeeper::CheckAgainst(const Poll& poll) {
+  const Sample others = Middle(OfBestClock(poll));
   if (others.base.IsSameAs(clock_.base()) && AreClose(others.fix, clock_.fix())) {
-    return clock_.SetMachinesAhead(machines_ms);
+    return NoteMachines(poll);
   }
   // As after the machine was suspended, or out of reach while the others booted.
   spdlog::warn("this node's time is {} ms from the cluster's, and jumps to it",
@@ -484,7 +497,8 @@ Task<> ClockKeeper::ConsiderStep() {
   const Poll poll = co_await AskOthers(view.members.size());
   const int64_t steps = MostMachines(poll, view.settings.clock_steps_ms);
   const size_t in_favour =
-      std::ranges::count_if(poll, std::bind_front(ClocksAgree, steps), &Sample::machine_ms);
+      std::ranges::count_if(poll, std::bind_front(ClocksAgree, steps),
+                            std::bind_front(&ClockKeeper::MachineAheadMs, this));
   if (2 * in_favour <= Voters() || ClocksAgree(steps, view.settings.clock_steps_ms)) co_return;
 
   const bool goes_on = last_seen && ClocksAgree(last_seen->first, steps);

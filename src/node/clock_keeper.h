@@ -49,16 +49,18 @@ class ClockKeeper {
     ClockReading::Basis basis{};
     TimeBase base;
     SteadyFix fix;
-    RulerChart chart;        // Of the ruler that the fix names, if it names one.
-    int64_t machine_ms = 0;  // Less this node's LeastSteady.
+    RulerChart chart;    // Of the ruler that the fix names, if it names one.
+    Duration machine{};  // Its wall clock less this machine's monotonic time.
     NodeId holder{};
     bool defers = false;
   };
   // This node's own comes last.
   using Poll = std::vector<Sample>;
 
-  static void KeepBestClock(Poll& poll);
-  static int64_t MostMachines(const Poll& poll, int64_t in_a_tie);
+  static Poll OfBestClock(Poll poll);
+  int64_t MachineAheadMs(const Sample& sample) const;
+  int64_t MostMachines(const Poll& poll, int64_t in_a_tie) const;
+  void NoteMachines(const Poll& poll);
   Sample Middle(Poll poll) const;
 
   Task<> Run(RpcServer& server);
@@ -74,7 +76,7 @@ class ClockKeeper {
   bool IsMajority(const Poll& poll) const;
   Task<> Found();
   Task<bool> HeedFounder(MetaStore::Record record);
-  void CheckAgainst(Poll poll);
+  void CheckAgainst(const Poll& poll);
   Task<> KeepInStep();
   Task<> Sharpen();
   Task<> FoundAgain();
@@ -87,8 +89,6 @@ class ClockKeeper {
   NodeId Holder() const;
   const TimeBounds& bounds() const { return clock_.chart().own; }
   RulerChart& VouchedChart();
-  // The date is measured against this, which a slow answer does not move.
-  WallMs LeastSteady() const { return (Now().time_since_epoch() + bounds().least()) / 1ms; }
   Task<> ConsiderStep();
   void Take(const Sample& sample, ClockReading::Basis basis);
 

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "cli/operate/branches.h"
 #include "cli/verbs/admin.h"
 #include "cli/verbs/verb.h"
 #include "front/config/units.h"
@@ -16,6 +17,11 @@ namespace {
 // Logs stop a heartbeat or so apart.
 constexpr int64_t kSameOutageMs = 5000;
 
+// A branch's logs go by their parents' numbers.
+uint32_t NumberOf(const LogStatus& log) {
+  return Raw(IsBranchLog(log.id) ? ParentOf(log.id) : log.id);
+}
+
 bool AreSame(const OpenGaps& one, const OpenGaps& other) {
   return one.count == other.count && std::abs(one.since_ms - other.since_ms) <= kSameOutageMs &&
          std::abs(one.by_date_ms - other.by_date_ms) <= kSameOutageMs;
@@ -29,7 +35,7 @@ void RequireSameOutages(std::vector<LogStatus> logs) {
     const auto is_same = [&](const LogStatus& log) { return AreSame(gaps, log.open_gaps.value()); };
     std::vector<uint32_t> ids;
     for (const LogStatus& log : logs | std::views::filter(is_same)) {
-      ids.push_back(Raw(log.id));
+      ids.push_back(NumberOf(log));
     }
     std::erase_if(logs, is_same);
     groups.push_back(fmt::format("--log {}: {}", fmt::join(ids, ","), GapsText(gaps)));
@@ -39,6 +45,18 @@ void RequireSameOutages(std::vector<LogStatus> logs) {
        "the logs have different outages to settle, so nothing was changed; give each of these its "
        "own --outage:\n  {}",
        fmt::join(groups, "\n  "));
+}
+
+// Nothing brings an expired key back, so a slip of the hand must not be enough to expire it.
+void RequireSupportOfDates(const std::vector<LogStatus>& logs, int64_t outage_ms) {
+  for (const LogStatus& log : logs) {
+    const int64_t by_dates_ms = log.open_gaps.value().TotalByDatesMs();
+    if (outage_ms <= by_dates_ms + kSameOutageMs) continue;
+    Fail(Fault::kRefused,
+         "that is longer than the {}s that the dates show, so nothing was changed; give no more "
+         "than that, or add --force if the clocks have fallen behind",
+         by_dates_ms / 1000);
+  }
 }
 
 // Until a node has the site's time, its logs cannot tell that there was an outage.
@@ -63,8 +81,10 @@ class SettleOutage : public Verb {
   void Declare(CLI::App& app) override {
     AddConfigOption(app, path_);
     app.add_option("--outage", outage_,
-                   "How long the site was off in all, such as 12min, if its dates do not tell. "
-                   "If you are unsure, give too little");
+                   "How long the site was off in all, such as 12min, if its dates do not tell");
+    app.add_flag("--force", force_, "Accept an --outage that is longer than the dates show")
+        ->needs("--outage");
+    app.add_option("--branch", branch_, "Settle this branch instead of the cluster");
     app.add_option("--log", only_, "Settle only these logs, such as 0,3")->delimiter(',');
     app.add_flag("--yes", yes_, "Confirm: keys whose deadlines fell in that time expire for good");
   }
@@ -79,11 +99,15 @@ class SettleOutage : public Verb {
       return kExitSuccess;
     }
     if (outage_ms) RequireSameOutages(logs);
+    if (outage_ms && !force_) RequireSupportOfDates(logs, *outage_ms);
     Describe(logs, outage_ms);
     if (!yes_) Fail(Fault::kInvalid, "nothing was changed; confirm that length with --yes");
 
     const auto settle = [&](size_t i) {
-      return admin.CallOwner(SettleGaps{logs[i].id, logs[i].open_gaps.value().spell, outage_ms});
+      const OpenGaps& gaps = logs[i].open_gaps.value();
+      SettleGaps request{logs[i].id, gaps.spell, outage_ms};
+      if (outage_ms && !force_) request.outage_ms = std::min(*outage_ms, gaps.TotalByDatesMs());
+      return admin.CallOwner(request);
     };
     size_t settled = 0;
     for (const auto& outcome : admin.Run(Admin::ForEach<Empty>("settle", logs.size(), settle))) {
@@ -95,16 +119,25 @@ class SettleOutage : public Verb {
   }
 
  private:
-  std::vector<LogStatus> LogsWithGaps(Admin& admin) const {
-    admin.Run(AwaitAgreedTime(admin.site()));
-    std::vector<LogStatus> logs = admin.Run(admin.site().HeldLogs());
-    const Settings& settings = admin.view().settings;
-    if (!settings.TakesWrites()) {
-      Fail(Fault::kRefused, "{} is not the primary, and only that settles an outage",
-           settings.name);
+  Task<std::vector<LogStatus>> LogsToSettle(Site& site) const {
+    co_await AwaitAgreedTime(site);
+    if (branch_) {
+      const Branch* branch = site.settings().branches.Named(*branch_);
+      if (branch == nullptr)
+        Fail(Fault::kNotFound, "{} has no branch named {}", site.name(), *branch_);
+      co_return co_await LogsOfBranch(site, *branch);
     }
+    if (!site.settings().TakesWrites()) {
+      Fail(Fault::kRefused, "{} is not the primary, and only that settles an outage", site.name());
+    }
+    co_return co_await site.HeldLogs();
+  }
+
+  std::vector<LogStatus> LogsWithGaps(Admin& admin) const {
+    std::vector<LogStatus> logs = admin.Run(LogsToSettle(admin.site()));
+    const Settings& settings = admin.view().settings;
     const auto is_open = [&](const LogStatus& log) {
-      return log.open && Raw(log.id) < settings.logs;
+      return log.open && NumberOf(log) < settings.logs;
     };
     if (std::cmp_less(std::ranges::count_if(logs, is_open), settings.logs)) {
       Fail(Fault::kUnavailable, "not every log is open; see `harbor status`");
@@ -113,7 +146,7 @@ class SettleOutage : public Verb {
       if (log >= settings.logs) Fail(Fault::kInvalid, "{} has no log {}", settings.name, log);
     }
     std::erase_if(logs, [this](const LogStatus& log) {
-      return !log.open_gaps || (!only_.empty() && std::ranges::count(only_, Raw(log.id)) == 0);
+      return !log.open_gaps || (!only_.empty() && std::ranges::count(only_, NumberOf(log)) == 0);
     });
     return logs;
   }
@@ -132,6 +165,8 @@ class SettleOutage : public Verb {
   std::string path_;
   std::optional<std::string> outage_;
   std::vector<uint32_t> only_;
+  std::optional<std::string> branch_;
+  bool force_ = false;
   bool yes_ = false;
 };
 

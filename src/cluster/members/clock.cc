@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kMostError = 1ms * kClockToleranceMs / 2;
 // Machines' clocks are read to about this. Following less would make the date jitter.
 constexpr int64_t kDateNoiseMs = 5;
+constexpr int64_t kRoundingMs = 2;
 constexpr Duration kAgreementWait = 2s;
 constexpr Duration kPeerMemory = 10min;
 
@@ -34,6 +35,13 @@ int64_t ClusterClock::DateLeadMs() const {
 SiteTime ClusterClock::Read() const {
   const WallMs steady = Steady();
   return {steady, steady + DateLeadMs(), steady + machines_ahead_ms_.value_or(DateLeadMs()), base_};
+}
+
+// The date may lag behind the machines, and knows nothing of a new ruler until they are next read.
+bool ClusterClock::IsSurelyAheadOfDate(int64_t lead_ms) const {
+  return machines_ahead_ms_ && machines_ruler_ == ruler() &&
+         ClocksAgree(*machines_ahead_ms_, DateLeadMs()) &&
+         lead_ms > std::max(DateLeadMs(), *machines_ahead_ms_ + kRoundingMs);
 }
 
 // An error that has reached its cap bounds nothing.
@@ -92,11 +100,13 @@ void ClusterClock::Set(TimeBase base, SteadyFix fix, bool agreed) {
   set_.Notify();
 }
 
-void ClusterClock::SetMachinesAhead(int64_t of_steady_ms) {
-  machines_ahead_ms_ = of_steady_ms;
-  if (ClocksAgree(of_steady_ms, settings_.clock_steps_ms) &&
-      std::abs(of_steady_ms - DateLeadMs()) > kDateNoiseMs) {
-    date_lead_ms_ = of_steady_ms;
+void ClusterClock::SetMachinesAhead(MsRange of_ruler) {
+  machines_ahead_ms_ = of_ruler.most_ms;
+  machines_ruler_ = ruler();
+  const int64_t nearest_ms = std::clamp(DateLeadMs(), of_ruler.least_ms, of_ruler.most_ms);
+  if (ClocksAgree(nearest_ms, settings_.clock_steps_ms) &&
+      std::abs(nearest_ms - DateLeadMs()) > kDateNoiseMs) {
+    date_lead_ms_ = nearest_ms;
   }
 }
 

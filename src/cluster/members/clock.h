@@ -70,6 +70,8 @@ class ClusterClock {
   int64_t DateLeadMs() const;
   WallMs Civil() const { return Steady() + DateLeadMs(); }
   SiteTime Read() const;
+  // Whether steady time plus this is later than the date, and the machines' clocks bear that out.
+  bool IsSurelyAheadOfDate(int64_t lead_ms) const;
 
   // These two order events across nodes. An event that takes its time from Latest, and is shown no
   // sooner than WhenPassed of that time, is no later than any that it causes on another node with
@@ -99,7 +101,8 @@ class ClusterClock {
   RulerChart& chart() { return chart_; }
   // If the fix names a ruler, the chart must have been moved to that one.
   void Set(TimeBase base, SteadyFix fix, bool agreed);
-  void SetMachinesAhead(int64_t of_steady_ms);
+  // The date moves only if it lies well outside the range.
+  void SetMachinesAhead(MsRange of_ruler);
 
  private:
   const Settings& settings_;
@@ -108,8 +111,9 @@ class ClusterClock {
   RulerId own_ruler_{};  // This machine's clock with the offset of `fix_`.
   RulerChart chart_;
   bool agreed_ = true;
-  std::optional<int64_t> machines_ahead_ms_;
-  std::optional<int64_t> date_lead_ms_;  // The last of those that agreed with the date.
+  std::optional<int64_t> machines_ahead_ms_;  // At most, of this ruler.
+  RulerId machines_ruler_{};
+  std::optional<int64_t> date_lead_ms_;  // Follows them while they agree with the date.
   std::optional<std::pair<SiteTime, Instant>> peer_;
   Signal set_;
 };

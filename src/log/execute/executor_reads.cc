@@ -84,21 +84,22 @@ Task<std::optional<Position>> Executor::ReadIn(Credit& line, std::shared_ptr<Job
   // A seed may have begun meanwhile.
   check_whole(at.position);
   const WallMs settled_ms = std::max(next_entry_ms, at.time_ms);
-  const auto [done, expiry_ms] =
+  const auto [done, expiry_ms, told_ms] =
       co_await BlockingOnTables([job, snapshot = std::move(snapshot), may_stop, settled_ms,
                                  now = clock_.TimeForRead(at.position, clock_ms, is_primary)] {
         const LargeRowTurn turn(may_stop);
         const auto reading =
             Reading::Create(snapshot, now, may_stop ? std::optional(settled_ms) : std::nullopt);
         const bool done = RunUnlessStopped(*job, reading->transaction());
-        return std::pair(done, reading->latest_expiry_seen());
+        return std::tuple(done, reading->latest_expiry_seen(), reading->time_told());
       });
   context_.unsure.RequireTimeReached(expiry_ms, at.position);
   // A stuck commit may yet renew the key.
   if (expiry_ms > settled_ms) throw ExpiryIsNotCommitted();
   co_await ReachTime(expiry_ms);
   // As a write's reply does.
-  const Instant shown_at = clock_.WhenPassed(std::max(at.time_ms, expiry_ms));
+  Instant shown_at = clock_.WhenPassed(std::max(at.time_ms, expiry_ms));
+  if (is_primary && told_ms != 0) shown_at = std::max(shown_at, clock_.WhenTickPassed(told_ms));
   if (is_primary && Now() < shown_at) co_await SleepUntil(shown_at);
   co_return done ? std::optional(at.position) : std::nullopt;
 }

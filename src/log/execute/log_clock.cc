@@ -9,7 +9,7 @@ namespace harbor {
 namespace {
 
 // A log keeps its distance from the date through smaller changes, so that a deadline keeps its
-// date.
+// date. But its date never stays ahead of the site's, since a dated deadline would come early.
 constexpr int64_t kDateNoiseMs = 100;
 
 SpellId NewSpell() { return SpellId{Random() | 1}; }
@@ -112,6 +112,11 @@ Instant LogClock::WhenPassed(WallMs time_ms) const {
   return site().WhenPassed(time_ms - term.lead_ms);
 }
 
+Instant LogClock::WhenTickPassed(WallMs time_ms) const {
+  if (!site().agreed()) return {};
+  return std::min(site().WhenPassed(time_ms - SureLead()), harbor::Now() + 1ms * kClockToleranceMs);
+}
+
 LogClock::Timing LogClock::Wanted() const {
   const Term& term = TimedTerm();
   Timing timing{SureLead(), site().DateLeadMs(), term.gaps};
@@ -138,8 +143,10 @@ LogClock::Timing LogClock::Wanted() const {
   const int64_t behind_ms =
       std::max(reached_ms_, entries_.end().time_ms) - site().Latest() - timing.lead_ms;
   if (behind_ms > kClockToleranceMs) timing.lead_ms += behind_ms;
-  if (std::abs(timing.AheadOfDate() - term.AheadOfDate()) <= kDateNoiseMs) {
-    timing.date_lead_ms = timing.lead_ms - term.AheadOfDate();
+  const int64_t kept_ms = timing.lead_ms - term.AheadOfDate();
+  if (std::abs(kept_ms - timing.date_lead_ms) <= kDateNoiseMs &&
+      !site().IsSurelyAheadOfDate(kept_ms)) {
+    timing.date_lead_ms = kept_ms;
   }
   Measure(timing);
   timing.gaps.date_is_denied = IsDateDenied();
@@ -276,6 +283,8 @@ std::vector<Lead> LogClock::KnownLeads() const {
     // An heir adds its setback to that of the last entry.
     known.push_back({own->spell, own->ms, SetbackOf(own->spell, LastTerm())});
   }
+  const SpellId present = TimedTerm().spell();
+  std::ranges::partition(known, [present](const Lead& lead) { return lead.spell != present; });
   return known;
 }
 
@@ -301,7 +310,11 @@ void LogClock::Hear(Lead least, std::optional<int64_t> slack_ms) {
   }
   // Only while entries come: two standbys that follow each other would lose time for good.
   if (slack_ms) leads_.Lower(drift_.TakeMs(EndSeenAt()));
-  leads_.Hear(site().base(), least, slack_ms);
+  std::vector<SpellId> wanted;
+  if (!leads_.Of(least.spell, site().base())) {
+    wanted = WantedSpells(state.history, TimedTerm(), sources_spell_);
+  }
+  leads_.Hear(site().base(), least, slack_ms, wanted);
   // What is left out now is stored when a peer next tells it.
   if (context_.writable() && (!storing_ || storing_->ready()) && leads_.DifferFrom(state.leads)) {
     storing_ = directory_.Commit({.leads = leads_});
@@ -316,6 +329,12 @@ void LogClock::Settle(SpellId spell, std::optional<int64_t> total_ms) {
     Fail(Fault::kRefused,
          "the cluster's date differs from its machines' clocks, so it cannot tell the length; wait "
          "until `harbor status` names no clock, or give the length with --outage");
+  }
+  if (const auto peer = site().Peer();
+      !total_ms && peer && !ClocksAgree(peer->machines_ms, site().Civil())) {
+    Fail(Fault::kRefused,
+         "the cluster's date differs from another site's clocks, so it cannot tell the length; "
+         "correct the clocks, or give the length with --outage");
   }
   total_ms ? timing.gaps.SettleAs(*total_ms) : timing.gaps.SettleByDates(timing.AheadOfDate());
   settled_ = std::move(timing.gaps);

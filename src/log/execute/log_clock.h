@@ -28,6 +28,8 @@ class LogClock {
   // When an entry of this time may be shown. See ClusterClock::Latest. For a new entry, it must be
   // asked while HasSiteRuler.
   Instant WhenPassed(WallMs time_ms) const;
+  // When a time that Tick gave has surely passed, even if it was by an earlier ruler.
+  Instant WhenTickPassed(WallMs time_ms) const;
 
   // For a batch, once Aligned.
   LogTime TimeForBatch();
@@ -44,8 +46,9 @@ class LogClock {
   // False on a standby that has not heard the log's time since its site booted.
   bool KnowsTime() const;
 
-  // The leads that are valid here, to be told to peers.
+  // The leads that are valid here, to be told to peers. That of the present spell comes last.
   std::vector<Lead> KnownLeads() const;
+  void NoteSourcesSpell(SpellId spell) { sources_spell_ = spell; }
   // As Leads::Hear, over this cluster's steady time.
   void Hear(Lead least, std::optional<int64_t> slack_ms);
   // Takes an operator's word for the open gaps: their total, or else the dates. Throws kRefused.
@@ -95,6 +98,7 @@ class LogClock {
   Directory& directory_;
   LogEntries& entries_;
   Leads leads_;
+  std::optional<SpellId> sources_spell_;
   DriftMeter drift_;
   std::optional<Future<>> storing_;
   std::optional<Gaps> settled_;  // As an operator left them.

@@ -1,6 +1,9 @@
 #include "log/format/leads.h"
 
 #include <algorithm>
+#include <ranges>
+
+#include "log/format/history.h"
 
 namespace harbor {
 namespace {
@@ -18,13 +21,17 @@ std::optional<int64_t> Leads::Of(SpellId spell, const TimeBase& present, int64_t
   return found->After(setback_ms);
 }
 
-void Leads::Hear(const TimeBase& present, Lead least, std::optional<int64_t> slack_ms) {
+void Leads::Hear(const TimeBase& present, Lead least, std::optional<int64_t> slack_ms,
+                 std::span<const SpellId> wanted) {
   if (!base.IsSameAs(present)) *this = {.base = present};
   const auto found = std::ranges::find(known, least.spell, &Lead::spell);
   if (found == known.end()) {
     known.push_back(least);
-    // Each gap loses time, so the oldest spell has the greatest lead.
-    if (known.size() > kMost) known.erase(std::ranges::max_element(known, {}, &Lead::ms));
+    // Peers keep telling the others. A fixed order keeps those from taking turns.
+    const auto order = [wanted](const Lead& lead) {
+      return std::pair(std::ranges::find(wanted, lead.spell), lead.ms);
+    };
+    if (known.size() > kMost) known.erase(std::ranges::max_element(known, {}, order));
     return;
   }
   const int64_t setback_ms = std::max(found->setback_ms, least.setback_ms);
@@ -46,6 +53,22 @@ bool Leads::DifferFrom(const Leads& stored) const {
     return !stored_ms || ruler != stored.ruler || lead.ms > *stored_ms + kNoiseMs ||
            lead.ms < *stored_ms - kMostOverstatedMs;
   });
+}
+
+std::vector<SpellId> WantedSpells(const History& history, const Term& present,
+                                  std::optional<SpellId> coming) {
+  std::vector<SpellId> wanted{present.spell()};
+  const auto want = [&wanted](SpellId spell) {
+    if (spell != wanted.back()) wanted.push_back(spell);
+  };
+  if (coming) want(*coming);
+  for (const Gap& gap : present.gaps.remembered | std::views::reverse) {
+    if (!gap.length_ms) want(gap.spell_before);
+  }
+  for (const Term& term : history.terms | std::views::reverse) {
+    want(term.spell());
+  }
+  return wanted;
 }
 
 }  // namespace harbor

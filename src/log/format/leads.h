@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "cluster/members/time_base.h"
 #include "log/state/gaps.h"
 
@@ -27,8 +29,10 @@ struct Leads {
 
   std::optional<int64_t> Of(SpellId spell, const TimeBase& present, int64_t setback_ms = 0) const;
   // Notes that a lead is at least this. With `slack_ms` it is also at most so much more, which lets
-  // a standby follow a source whose clocks run slower than its own.
-  void Hear(const TimeBase& present, Lead least, std::optional<int64_t> slack_ms = {});
+  // a standby follow a source whose clocks run slower than its own. If there are then too many,
+  // the spells that come first in `wanted` are the last to go.
+  void Hear(const TimeBase& present, Lead least, std::optional<int64_t> slack_ms = {},
+            std::span<const SpellId> wanted = {});
   // Allows for this site's clock having gained so much on the source's.
   void Lower(int64_t ms);
   // Whether these are worth storing in place of those.
@@ -39,5 +43,13 @@ struct Leads {
   RulerId ruler{};
   HARBOR_FIELDS(base, known, ruler);
 };
+
+struct History;
+struct Term;
+
+// The spells whose leads a log needs, the most needed first: its present one, the one that
+// its source has reached if it has a source, those before its open gaps, and its latest others.
+std::vector<SpellId> WantedSpells(const History& history, const Term& present,
+                                  std::optional<SpellId> coming);
 
 }  // namespace harbor

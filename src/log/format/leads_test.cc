@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "log/format/history.h"
+
 namespace harbor {
 namespace {
 
@@ -41,6 +43,27 @@ TEST(Leads, KeepTheLatestSpells) {
   leads.Hear(kBase, {kSpell, -1});
   EXPECT_FALSE(leads.Of(kSpell, kBase));
   EXPECT_FALSE(leads.DifferFrom(stored));
+}
+
+// Old spells that peers have passed to and fro have the lowest leads.
+TEST(Leads, KeepWhatTheLogNeedsHoweverLowTheOthersAre) {
+  constexpr SpellId kBeforeGap{2};
+  constexpr SpellId kComing{3};
+  const Term term{.gaps = {.spell = kSpell, .remembered = {{.spell_before = kBeforeGap}}}};
+  const std::vector<SpellId> wanted = WantedSpells({{term}}, term, kComing);
+  Leads leads;
+  const auto hear_all = [&] {
+    for (uint64_t spell = 2 * Leads::kMost; spell > 0; --spell) {
+      leads.Hear(kBase, {SpellId{spell}, -static_cast<int64_t>(spell)}, 0, wanted);
+    }
+  };
+  hear_all();
+  const Leads stored = leads;
+  hear_all();
+  EXPECT_FALSE(leads.DifferFrom(stored));
+  for (const SpellId spell : {kSpell, kBeforeGap, kComing}) {
+    EXPECT_TRUE(leads.Of(spell, kBase));
+  }
 }
 
 }  // namespace

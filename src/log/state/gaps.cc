@@ -65,7 +65,10 @@ std::optional<OpenGaps> Gaps::Unmeasured(int64_t ahead_of_date_ms) const {
   for (const Gap& gap : remembered) {
     if (gap.length_ms) {
       if (open.count > 0) open.by_date_ms -= *gap.length_ms;
-    } else if (open.count++ == 0) {
+      continue;
+    }
+    open.seen_ms = open.seen_ms.value_or(0) + gap.seen_ms;
+    if (open.count++ == 0) {
       open.since_ms = gap.at_ms - gap.ahead_of_date_ms;
       open.by_date_ms = gap.ahead_of_date_ms - ahead_of_date_ms;
     }

@@ -5,6 +5,7 @@
 // stretches between gaps are *spells*. One also ends where a log goes on by what a peer told of its
 // time, as at a promotion. No I/O, and no clock.
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -54,11 +55,15 @@ struct Lapse {
 
 // The gaps that nothing has measured yet.
 struct OpenGaps {
+  // What the dates show, counted as for Gaps::SettleAs.
+  int64_t TotalByDatesMs() const { return std::max<int64_t>(by_date_ms + seen_ms.value_or(0), 0); }
+
   uint32_t count = 0;
   WallMs since_ms = 0;     // The date at which the first began.
   int64_t by_date_ms = 0;  // How long they were, if the date was right before them and is now.
   SpellId spell{};         // The log's present one.
-  HARBOR_FIELDS(count, since_ms, by_date_ms, spell);
+  Added<int64_t> seen_ms;  // As in Gap, of them all.
+  HARBOR_FIELDS(count, since_ms, by_date_ms, spell, seen_ms);
 };
 
 // All of a log's gaps. Each `ahead_of_date_ms` that a method takes is the log's present one.

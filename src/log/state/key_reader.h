@@ -9,7 +9,7 @@ namespace harbor {
 // The reading half of a Transaction: turns rows into keys, and hides the expired ones.
 class KeyReader : public Transaction {
  public:
-  const LogTime& time() const final { return time_; }
+  const LogTime& time() const override { return time_; }
   Key Get(BytesView key) final;
   std::optional<Bytes> GetMember(BytesView key, MemberKind member, BytesView name) final;
   void ScanFields(BytesView key, BytesView from, const FieldVisitor& visit) final;

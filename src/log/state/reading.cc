@@ -17,10 +17,15 @@ class SnapshotReading final : public Reading, private KeyReader {
 
   Transaction& transaction() override { return *this; }
   WallMs latest_expiry_seen() const override { return latest_expiry_seen_; }
+  WallMs time_told() const override { return time_told_; }
 
  private:
   [[noreturn]] static void Refuse() { Fail(Fault::kReadOnly, "this transaction only reads"); }
 
+  const LogTime& time() const override {
+    time_told_ = time_.now_ms;
+    return time_;
+  }
   const Snapshot& rows() override { return snapshot_; }
   ReadAhead& base() override { return snapshot_; }
 
@@ -42,6 +47,7 @@ class SnapshotReading final : public Reading, private KeyReader {
   bool Changed(const KeyWatch&) override { Refuse(); }
 
   ReadAhead snapshot_;
+  mutable WallMs time_told_ = 0;
 };
 
 }  // namespace

@@ -19,6 +19,9 @@ class Reading {
   // The latest sure end of a deadline that hid a key, or 0. The log must reach it before a reply is
   // shown, or an owner with a slower clock could bring the key back.
   virtual WallMs latest_expiry_seen() const = 0;
+  // The present time if the job has asked for it, as TTL does, or else 0. It must have passed
+  // before a reply is shown.
+  virtual WallMs time_told() const = 0;
 };
 
 // What entries have done to the number of collections that expire.

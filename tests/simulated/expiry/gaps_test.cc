@@ -64,14 +64,16 @@ TEST(Gap, IsMeasuredOnceThePeerIsBackInReachAndNoSooner) {
   cut.ExpectExactExpiry(cut.primary());
 }
 
-TEST(OpenBug, APausedPeerThatStayedUpMeasuresNoGap) {
+// The second shows that the peer also learns the time of the spell that it has no entry of.
+TEST(Gap, IsMeasuredByAPausedPeerAndSoIsTheNext) {
   PowerCut cut(Topology::kPair);
   cut.primary().PausePeers(true);
   cut.BootPrimary(0s);
   cut.RunFor(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cut.FateOf(cut.primary(), "token"), kExpired), "kExpired");
-  cut.primary().PausePeers(false);
-  cut.RunFor(10s);
+  EXPECT_EQ(cut.FateOf(cut.primary(), "token"), kExpired);
+  cut.Stop(cut.primary(), /*new_boot=*/true);
+  cut.RunFor(20s);
+  cut.BootPrimary(0s);
   cut.ExpectExactExpiry(cut.primary());
 }
 
@@ -81,17 +83,7 @@ TEST(OpenBug, ClocksThatFellBehindInAnUnwatchedOutageServeAKeyLate) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(cut.FateOf(cut.primary(), "token"), kLive), "kLive");
 }
 
-TEST(OpenBug, ADatedDeadlineIsEarlyAfterASmallStepOfTheClocks) {
-  Clocks clocks;
-  Site& site = clocks.primary();
-  clocks.Skew(site, -90ms);
-  clocks.RunFor(45s);
-  clocks.SetUntil(site, "token", WallNow() + (3s - 90ms) / 1ms);
-  clocks.RunFor(3s - 50ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(clocks.FateOf(site, "token"), kLive), "kLive");
-}
-
-TEST(OpenBug, ManySwitchoversInventAnOutage) {
+TEST(Gap, DoesNotOpenAtAnyOfManySwitchovers) {
   Clocks clocks;
   Operator user(clocks);
   std::array sites{&clocks.primary(), &clocks.dr()};
@@ -102,7 +94,8 @@ TEST(OpenBug, ManySwitchoversInventAnOutage) {
     clocks.RunFor(3s);
     has_gap = clocks.Status(*sites[0]).open_gaps.has_value();
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_gap), "has_gap");
+  EXPECT_FALSE(has_gap);
+  clocks.Do(*sites[0], true, [](Transaction& data) { EXPECT_EQ(data.time().gaps.count(), 0); });
 }
 
 TEST(OpenBug, AKeyThatOutlivedManyMeasuredOutagesIsInDoubt) {

@@ -1,0 +1,94 @@
+// The dates that clients give, and the times that they are told, to a few milliseconds.
+
+#include "testkit/simulator/clocks_fixture.h"
+
+namespace harbor::simulate {
+namespace {
+
+// Clocks are read in whole milliseconds, at both ends.
+constexpr int64_t kRoundingMs = 2;
+
+// A deadline that is given as a date comes early by as much as the log's date is ahead.
+int64_t DateAheadMs(Clocks& clocks, Duration skew) {
+  WallMs date_ms = 0;
+  clocks.Do(clocks.primary(), true, [&](Transaction& data) { date_ms = data.time().Date(); });
+  return date_ms - WallNow() - skew / 1ms;
+}
+
+ExpiryJudge::Seen Look(Clocks& clocks, Site& site) {
+  ExpiryJudge::Seen seen;
+  clocks.Do(site, false, [&](Transaction& data) { seen = ExpiryJudge::Look(data, "lease"); });
+  return seen;
+}
+
+TEST(DatedDeadline, IsNotEarlyAfterASmallStepOfTheClocks) {
+  Clocks clocks;
+  Site& site = clocks.primary();
+  for (const Duration skew : {-90ms, -100ms, -130ms}) {
+    clocks.Skew(site, skew);
+    clocks.RunFor(2s);
+    EXPECT_LE(DateAheadMs(clocks, skew), kRoundingMs);
+    clocks.SetUntil(site, "token", WallNow() + (3s + skew) / 1ms);
+    clocks.RunFor(3s - 50ms);
+    EXPECT_TRUE(clocks.Has(site, "token"));
+    clocks.RunFor(60ms);
+    EXPECT_FALSE(clocks.Has(site, "token"));
+  }
+}
+
+TEST(DatedDeadline, IsNotEarlyJustAfterARestartThatFollowsASmallStep) {
+  Clocks clocks(TwoLogs(Topology::kAlone));
+  clocks.Skew(clocks.primary(), -700ms);
+  for (int restarts = 0; restarts < 3; ++restarts) {
+    clocks.RunFor(3300ms);
+    clocks.Stop(clocks.primary(), /*new_boot=*/false);
+    clocks.primary().BootStopped();
+    clocks.AwaitOpeningAsPrimary(clocks.primary());
+    EXPECT_LE(DateAheadMs(clocks, -700ms), kRoundingMs);
+  }
+}
+
+TEST(DatedDeadline, KeepsItsDateThroughSlowAnswersRestartsAndAPromotion) {
+  Clocks clocks;
+  Site& site = clocks.primary();
+  clocks.intercept = [](const Scenario::Message& message) {
+    return Scenario::Fate{.delay = message.method == "node.clock" ? 30ms : 0ms};
+  };
+  for (Node& node : site.nodes()) {
+    if (node.core->cluster().clock().fix().ruler != RulerId{}) clocks.Stop(node, /*new_boot=*/true);
+  }
+  site.BootStopped();
+  clocks.RunFor(5s);
+  for (Node& node : site.nodes()) {
+    const auto entered = node.machine.Enter();
+    EXPECT_EQ(node.core->cluster().clock().DateLeadMs(), 0);
+  }
+  const WallMs date_ms = WallNow() + 1h / 1ms;
+  clocks.SetUntil(site, "lease", date_ms);
+  clocks.intercept = nullptr;
+  clocks.RunFor(3s);
+  clocks.Restart(site, /*new_boot=*/false);
+  EXPECT_EQ(Look(clocks, site).date_ms, date_ms);
+  ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(clocks.dr(), false)).ok());
+  EXPECT_EQ(Look(clocks, clocks.dr()).date_ms, date_ms);
+}
+
+// Nodes that have restarted are unsure of the time at first.
+TEST(TimeToLive, IsNotShortAfterARestart) {
+  Clocks clocks(TwoLogs(Topology::kAlone));
+  Site& site = clocks.primary();
+  const WallMs end_ms = WallNow() + 1h / 1ms;
+  clocks.SetFor(site, "lease", 1h);
+  clocks.Stop(site, /*new_boot=*/false);
+  clocks.RunFor(2s);
+  site.BootStopped();
+  clocks.AwaitOpeningAsPrimary(site);
+  for (int reads = 0; reads < 200; ++reads) {
+    const int64_t left_ms = Look(clocks, site).left_ms;
+    ASSERT_LE(end_ms - WallNow() - left_ms, kRoundingMs) << reads;
+    clocks.RunFor(10ms);
+  }
+}
+
+}  // namespace
+}  // namespace harbor::simulate
