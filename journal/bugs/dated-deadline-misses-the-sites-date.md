@@ -1,11 +1,15 @@
-# A dated deadline misses the site's date by up to 100 ms (open)
+# A dated deadline came up to 100 ms before the site's date reached it
 
 **Found by** a model checking a record of requests.
 
-**Showed** After all clocks were set back 90 ms, keys set with `PXAT` expired 88 ms before `TIME` reached their date. Switchovers make them late by as much.
+**Showed** After all clocks were set back 90 ms, keys set with `PXAT` expired 88 ms before `TIME` reached their date.
 
-**Cause** A log keeps its old distance from the date while that is within 100 ms, and translates clients' dates by it.
+**Cause** A log kept its old distance from the date while that was within 100 ms, and translated clients' dates by it.
 
-**Tried** Nothing yet.
+**Fix** A log's date follows the site's as soon as it is ahead, if the machines' clocks bear that out under the present ruler. Without that condition, a change of ruler would move `PEXPIRETIME` by a millisecond or two.
 
-**Test** `OpenBug.ADatedDeadlineIsEarlyAfterASmallStepOfTheClocks` is an expected failure.
+**Test** `DatedDeadline.IsNotEarlyAfterASmallStepOfTheClocks`, which failed before.
+
+**Cost** Each step back of over 5 ms costs a log a term, and moves `PEXPIRETIME` of older keys by the step, as larger steps always did.
+
+**Left** A log's date may still be behind, after [promotions](promotions-make-keys-late.md).

@@ -1,11 +1,13 @@
-# After many changes of role, a switchover invents an outage (open)
+# After many changes of role, a switchover invented an outage
 
 **Found by** a model checking a record of requests.
 
 **Showed** After 12 to 24 switchovers among three sites, a log had an outage that no peer measured. `SET` with `EXAT` was refused.
 
-**Cause** By reading: a full `Leads` drops the greatest lead as the oldest. Peers tell old spells again, a little lower each time, until the present spell is the one that is dropped.
+**Cause** A full `Leads` dropped the greatest lead as the oldest. Peers tell old spells again, a little lower each time, until the present spell was the one that was dropped.
 
-**Tried** Nothing yet.
+**Fix** The log says which spells it needs: the present one, its source's, those before its open gaps, and then its latest others. Those go last.
 
-**Test** `OpenBug.ManySwitchoversInventAnOutage` is an expected failure.
+**Test** `Gap.DoesNotOpenAtAnyOfManySwitchovers`, which failed before, `Leads.KeepWhatTheLogNeedsHoweverLowTheOthersAre`, and `TimeModel.*`.
+
+**Cost** None.

@@ -1,15 +1,15 @@
-# A peer that stayed up can leave an outage unmeasured (open)
+# A paused peer that stayed up left an outage unmeasured
 
 **Found by** a model testing [the measuring of gaps](../gaps.md).
 
-**Showed** Keys that may have expired in an outage gave `CLUSTERDOWN`, though one site had stayed up. No answer was wrong. There are three cases:
+**Showed** Keys that may have expired in an outage gave `CLUSTERDOWN`, though the peer had stayed up. No answer was wrong.
 
-- The standby is upgraded from 0.3.0 with no boot, and the primary boots into 0.4.0.
-- The standby is upgraded so, the primary is lost before its own upgrade, and the standby is promoted.
-- The peer is paused while the primary boots.
+**Cause** Sites compared times only when entries were about to be shipped. So a peer that was paused, full, at a lower level or in need of a seed measured nothing.
 
-**Cause** In the first two, the lead that 0.3.0 stored is not carried into `Leads`. In the third, a paused peer is not probed, so the sites exchange no times.
+**Fix** The source takes the times from every probe of a standby that shares its history. A probe also carries the source's times, or the peer could not measure a second outage. A peer on 0.4.0 ignores those, and measures only the first.
 
-**Fix** None yet. Converting the old lead, and exchanging times during a pause, should do. Resuming the peer ends the third case, and `harbor settle-outage` ends any of them.
+**Test** `Gap.IsMeasuredByAPausedPeerAndSoIsTheNext`, which failed before.
 
-**Test** `OpenBug.APausedPeerThatStayedUpMeasuresNoGap` is expected to fail. The first two cases have no test.
+**Cost** Up to 300 bytes in a probe.
+
+**Left** A standby that comes from 0.3.0 [has no lead](standby-from-0.3.0-has-no-lead.md) until it hears its primary.

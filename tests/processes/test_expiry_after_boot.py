@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from harness import ReplyError
+from harness import ClusterClient, ReplyError, wait_until
 
 OUTAGE_MS = 600_000
 
@@ -103,3 +103,49 @@ def test_logs_with_different_outages_do_not_get_one_length(init_site):
     site.run("settle-outage", "--log", 0, "--outage", "0s", "--yes")
     site.run("settle-outage", "--outage", "10min", "--yes")
     assert [client.call("GET", key) for key in "ab"] == [b"held"] * 2
+
+
+def test_a_length_that_the_dates_deny_needs_force(init_site):
+    site = init_site("east", "--role", "primary", "--nodes", 3, "--logs", 1).start_all()
+    site.client().call("SET", "lease", "held", "EX", 3600)
+    client = boot_later(site)
+    refusal = site.run("settle-outage", "--outage", "10h", "--yes", expect=1).stderr
+    assert "that the dates show, so nothing was changed" in refusal
+    assert client.call("GET", "lease") == b"held"
+    site.run("settle-outage", "--outage", "10h", "--force", "--yes")
+    assert client.call("GET", "lease") is None
+
+
+def test_idle_times_count_an_outage_and_may_begin_inside_it(init_site):
+    site = init_site("east", "--role", "primary", "--nodes", 3, "--logs", 1).start_all()
+    site.client().pipeline([
+        ("XADD", "{a}jobs", 1, "f", "v"), ("XADD", "{a}jobs", 2, "f", "v"),
+        ("XGROUP", "CREATE", "{a}jobs", "g", 0),
+        ("XREADGROUP", "GROUP", "g", "ann", "STREAMS", "{a}jobs", ">")], key="{a}")
+    client = boot_later(site)
+    client.call("XCLAIM", "{a}jobs", "g", "bob", 0, 2, "IDLE", OUTAGE_MS // 2)
+    client.call("RESTORE", "{a}copy", 0, client.call("DUMP", "{a}jobs"))
+
+    def halves_idle(key):
+        pending = client.call("XPENDING", key, "g", "-", "+", 2)
+        return [round(idle_ms / (OUTAGE_MS / 2)) for _, _, idle_ms, _ in pending]
+
+    assert halves_idle("{a}jobs") == halves_idle("{a}copy") == [2, 1]
+    site.run("settle-outage", "--yes")
+    assert halves_idle("{a}jobs") == halves_idle("{a}copy") == [2, 1]
+
+
+def test_a_branchs_outage_is_settled_by_its_name(init_site):
+    site = init_site("east", "--role", "primary", "--nodes", 3, "--logs", 1).start_all()
+    for key, seconds in (("token", 500), ("lease", 3600)):
+        site.client().call("SET", key, 1, "EX", seconds)
+    addresses = json.loads(site.run("branch", "create", "drill", "--json").stdout)["addresses"]
+    ClusterClient(addresses).call("SET", "own", 1)
+    boot_later(site)
+    drill = ClusterClient(addresses)
+    wait_until(lambda: drill.call("GET", "lease"), "the branch to serve")
+    with pytest.raises(ReplyError, match="nothing has measured"):
+        drill.call("GET", "token")
+    assert "no branch named" in site.run("settle-outage", "--branch", "dril", expect=1).stderr
+    assert "Settled 1 of 1" in site.run("settle-outage", "--branch", "drill", "--yes").stdout
+    assert [drill.call("GET", key) for key in ("token", "lease")] == [None, b"1"]

@@ -1,7 +1,5 @@
 #include "front/resp/command.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "testkit/fakes/session_fixture.h"
 
 namespace harbor::resp {
@@ -26,9 +24,7 @@ TEST_F(CallTest, ARejectionTakesBackHalfOfAReply) {
   EXPECT_EQ(text, "+earlier\r\n");
 }
 
-using OpenBugOfStreams = SessionTest;
-
-TEST_F(OpenBugOfStreams, AnIdleTimeLeavesOutAMeasuredOutage) {
+TEST_F(CallTest, AnIdleTimeCountsAMeasuredOutage) {
   Connect().Ask("XADD b 1 f v;XGROUP CREATE b g 0;XREADGROUP GROUP g ann STREAMS b >");
   LogTime time(WallNow() + 10);
   time.gaps.Add({.at_ms = WallNow(), .length_ms = 60'000}, SpellId{1});
@@ -39,7 +35,7 @@ TEST_F(OpenBugOfStreams, AnIdleTimeLeavesOutAMeasuredOutage) {
   Duration script_time{};
   Call{reading->transaction(), args, reply, node().jobs->cursors, node().jobs->scripts, script_time}
       .Run(ResolveCommand(args));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(text, testing::HasSubstr("ann")), "ann");
+  EXPECT_THAT(text, testing::HasSubstr("ann"));
 }
 
 }  // namespace

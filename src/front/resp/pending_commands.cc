@@ -97,7 +97,7 @@ void ParseClaimOptions(Args words, const LogTime& time, ClaimOptions& options) {
       const bool is_date = Is(words[i], "time");
       const int64_t ms = ClaimNumber(words[++i], is_date ? "TIME option" : "IDLE option");
       const int64_t idle_ms = ms < 0 || ms > time.Date() ? 0 : is_date ? time.Date() - ms : ms;
-      options.delivered_ms = time.now_ms - idle_ms;
+      options.delivered_ms = StampOfDate(time.Date() - idle_ms, time);
     } else if (more && Is(words[i], "retrycount")) {
       options.deliveries = ClaimNumber(words[++i], "RETRYCOUNT option");
     } else if (more && Is(words[i], "lastid")) {

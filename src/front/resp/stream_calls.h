@@ -4,6 +4,7 @@
 
 #include "front/resp/collection_calls.h"
 #include "log/collections/consumer_group.h"
+#include "log/state/stamps.h"
 
 namespace harbor::resp {
 
@@ -28,9 +29,10 @@ void ReplyMessage(Reply& reply, MessageId id, std::optional<BytesView> message);
 void ReplyMessages(Reply& reply, const MessageStream& stream, MessageRange range, ScanOrder order,
                    uint64_t most);
 
-// How long ago a time of the log was.
-inline int64_t IdleMs(const Call& call, WallMs since_ms) {
-  return std::max<int64_t>(call.data.time().now_ms - since_ms, 0);
+// The age of a stamp.
+inline int64_t IdleMs(const Call& call, WallMs stamp) {
+  const LogTime& time = call.data.time();
+  return std::max<int64_t>(time.Date() - DateOfStamp(stamp, time), 0);
 }
 
 // For XGROUP and XINFO. Libraries that know nothing of subcommands find the key by this.

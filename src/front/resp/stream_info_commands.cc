@@ -12,10 +12,6 @@ MessageStream OpenStream(const Call& call) {
   return stream;
 }
 
-WallMs DateOf(const Call& call, WallMs time_ms) {
-  return time_ms - call.data.time().ahead_of_date_ms;
-}
-
 void PairOrNil(Reply& reply, std::string_view name, std::optional<uint64_t> number) {
   reply.Bulk(name);
   number ? reply.Integer(*number) : reply.Nil();
@@ -62,7 +58,7 @@ void ReplyPending(const Call& call, const ConsumerGroup& group, std::optional<By
     reply.Array(consumer ? 3 : 4);
     reply.Bulk(id.Text());
     if (!consumer) reply.Bulk(delivery.consumer);
-    reply.Integer(DateOf(call, delivery.at_ms));
+    reply.Integer(DateOfStamp(delivery.at_ms, call.data.time()));
     reply.Integer(delivery.count);
     return ++count != most;
   });
@@ -80,7 +76,7 @@ void ReplyWholeGroup(const Call& call, const ConsumerGroup& group, uint64_t most
   ReplyConsumers(reply, group, [&](BytesView name, const ConsumerState& consumer) {
     reply.Map(4);
     reply.Pair("name", name);
-    reply.Pair("seen-time", DateOf(call, consumer.seen_ms));
+    reply.Pair("seen-time", DateOfStamp(consumer.seen_ms, call.data.time()));
     reply.Pair("pel-count", consumer.pending);
     ReplyPending(call, group, name, most);
   });

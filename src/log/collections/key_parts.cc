@@ -6,6 +6,7 @@
 #include "log/collections/list.h"
 #include "log/collections/member_set.h"
 #include "log/collections/sorted_set.h"
+#include "log/state/stamps.h"
 
 namespace harbor {
 namespace {
@@ -28,11 +29,10 @@ KeyItem ItemOf(MemberKind kind, BytesView name, BytesView value, const LogTime& 
     const GroupState group = GroupState::Decode(value);
     item.value = GroupState{group.last_delivered, group.read}.Encode();
   } else if (kind == kConsumer) {
-    item.value =
-        ConsumerState{ConsumerState::Decode(value).seen_ms - time.ahead_of_date_ms}.Encode();
+    item.value = ConsumerState{DateOfStamp(ConsumerState::Decode(value).seen_ms, time)}.Encode();
   } else if (kind == kPending) {
     Delivery delivery = Delivery::Decode(value);
-    delivery.at_ms -= time.ahead_of_date_ms;
+    delivery.at_ms = DateOfStamp(delivery.at_ms, time);
     item.value = delivery.Encode();
   } else if (kind != kSetMember) {
     item.value = value;
@@ -147,7 +147,7 @@ class StreamBuilder {
   }
 
   WallMs InLogTime(WallMs date_ms) const {
-    return std::clamp<WallMs>(date_ms, 0, kLatestSeenMs) + time_.ahead_of_date_ms;
+    return StampOfDate(std::clamp<WallMs>(date_ms, 0, kLatestSeenMs), time_);
   }
 
   const LogTime& time_;

@@ -6,6 +6,7 @@
 #include "log/collections/consumer_group.h"
 #include "log/collections/member_set.h"
 #include "log/collections/sorted_set.h"
+#include "log/state/stamps.h"
 
 namespace harbor {
 namespace {
@@ -86,7 +87,7 @@ void ChangeGroup(MessageStream& stream, const ExportedEffect& effect, Transactio
     if (effect.kind == kPutGroup) group->SetPlace(effect.id, std::nullopt);
   }
   if (effect.kind == kDeleteGroup) return group->Destroy();
-  const WallMs time_ms = effect.date_ms + data.time().ahead_of_date_ms;
+  const WallMs time_ms = StampOfDate(effect.date_ms, data.time());
   if (effect.kind == kPutGroup) {
     MoveGroup(stream, *group, effect.id);
   } else if (effect.kind == kPutConsumer) {

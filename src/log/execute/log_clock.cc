@@ -129,10 +129,15 @@ LogClock::Timing LogClock::Wanted() const {
   if (const std::optional<Lead> own = OwnLead()) {
     timing.gaps.setback_ms = own->setback_ms;
   } else {
-    if (!LeadOf(term.spell()) && !(fork && fork->position == entries_.last())) {
+    if (fork && fork->position == entries_.last()) {
+      // The date has gone on since the fork, which was no outage.
+      for (Gap& gap : timing.gaps.remembered) {
+        gap.ahead_of_date_ms += timing.AheadOfDate() - term.AheadOfDate();
+      }
+    } else if (!LeadOf(term.spell())) {
       Gap gap = GapAfter(term, entries_.end().time_ms);
       gap.seen_ms = site().Latest() + timing.lead_ms - gap.at_ms;
-      timing.gaps.Add(gap, next_spell_);
+      timing.gaps.Add(gap, next_spell_, directory_.state().settings.level);
     }
     // Nothing bounds how far the time goes back here, so what other sites know of it must not
     // count.
@@ -153,20 +158,13 @@ LogClock::Timing LogClock::Wanted() const {
   return timing;
 }
 
-// A spell is ahead of a later one by the lengths of the gaps between them.
 void LogClock::Measure(Timing& timing) const {
   Gaps& gaps = timing.gaps;
   if (settled_ && settled_->spell == gaps.spell) gaps.remembered = settled_->remembered;
-  for (size_t first = 0; first < gaps.remembered.size(); ++first) {
-    const Gap& gap = gaps.remembered[first];
-    if (gap.length_ms) continue;
-    const std::optional<int64_t> before = LeadOf(gap.spell_before);
-    for (size_t last = first; before && !gap.length_ms; ++last) {
-      const SpellId spell = gaps.SpellAfter(last);
-      const std::optional<int64_t> after = spell == gaps.spell ? timing.lead_ms : LeadOf(spell);
-      if (after) gaps.Measure(first, last, *before - *after);
-    }
-  }
+  gaps.Measure([&](SpellId spell) {
+    const std::optional<int64_t> lead_ms = LeadOf(spell);
+    return lead_ms ? std::optional(*lead_ms - timing.lead_ms) : std::nullopt;
+  });
 }
 
 bool LogClock::Aligned() const {
@@ -218,11 +216,20 @@ bool LogClock::IsDateDenied() const {
   return !ClocksAgree(own.machines_ms, own.civil_ms);
 }
 
+int64_t LogClock::DateBehindMs() const {
+  const SiteTime own = site().Read();
+  const WallMs peers_ms = site().Peer().value_or(own).machines_ms;
+  const WallMs latest_ms = std::max({own.civil_ms, own.machines_ms, peers_ms});
+  return ClocksAgree(latest_ms, own.civil_ms) ? 0 : latest_ms - own.civil_ms;
+}
+
 LogTime LogClock::TimeForBatch() {
   LogTime time(Tick());
   time.ahead_of_date_ms = NextTerm().AheadOfDate();
   time.gaps = NextTerm().gaps;
   time.date_is_denied = IsDateDenied();
+  time.date_behind_ms = DateBehindMs();
+  time.level = directory_.state().settings.level;
   return time;
 }
 
@@ -235,6 +242,7 @@ LogTime LogClock::TimeForRead(Position position, WallMs now_ms, bool is_primary)
   if (!is_primary) return time;
   const Timing timing = Wanted();
   time.ahead_of_date_ms = timing.AheadOfDate();
+  time.date_behind_ms = DateBehindMs();
   if (timing.gaps.count() > term.gaps.count()) {
     time.gaps.Add(GapAfter(term, now_ms), timing.gaps.spell);
   }

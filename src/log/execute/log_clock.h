@@ -90,6 +90,7 @@ class LogClock {
   WallMs TimeByDate() const;
   WallMs LikelyNow() const;
   bool IsDateDenied() const;
+  int64_t DateBehindMs() const;
   Instant EndSeenAt() const;
   Timing Wanted() const;
   void Measure(Timing& timing) const;

@@ -6,9 +6,11 @@
 // time, as at a promotion. No I/O, and no clock.
 
 #include <algorithm>
+#include <functional>
 #include <optional>
 #include <vector>
 
+#include "core/base/level.h"
 #include "core/base/pack.h"
 
 namespace harbor {
@@ -42,15 +44,29 @@ struct Gap {
                 date_was_denied, setback_ms);
 };
 
-// What a log's gaps may have taken, beyond the log's time.
+// What a Gap adds to a Lapse, and no more.
+struct GapLength {
+  int64_t sure_ms = 0;
+  int64_t unsure_ms = 0;  // It may have been so much longer.
+  int64_t shared_ms = 0;  // As in Gap.
+
+  bool operator==(const GapLength&) const = default;
+  HARBOR_FIELDS(sure_ms, unsure_ms, shared_ms);
+};
+
+using GapLengths = Added<std::vector<GapLength>>;
+inline bool operator==(const GapLengths& one, const GapLengths& other) {
+  return one && other ? *one == *other : !one && !other;
+}
+
+// What some of a log's gaps took, beyond the log's time.
+//
+// Invariant: `least_ms` is no more than the truth, and rests on no date.
 struct Lapse {
-  int64_t measured_ms = 0;
-  // How far the date has gained on the log's time. Empty if every gap is measured.
-  std::optional<int64_t> by_date_ms;
-  // The most that it can be, if each gap is measured alone or in a total.
-  std::optional<int64_t> most_ms;
-  // What may come on top of either, for a deadline that may or may not include Gap::counted_ms.
-  int64_t unsure_ms = 0;
+  int64_t least_ms = 0;
+  int64_t likely_ms = 0;
+  // By the dates where nothing else tells. Empty if those cannot be trusted.
+  std::optional<int64_t> most_ms = 0;
 };
 
 // The gaps that nothing has measured yet.
@@ -68,8 +84,9 @@ struct OpenGaps {
 
 // All of a log's gaps. Each `ahead_of_date_ms` that a method takes is the log's present one.
 struct Gaps {
-  // Every term stores the list, so it is bounded.
+  // Every term stores the lists, so they are bounded.
   static constexpr size_t kMostRemembered = 32;
+  static constexpr size_t kMostLengths = 256 - kMostRemembered;
 
   SpellId spell{};              // The present one. 0 in the terms of earlier releases.
   std::vector<Gap> remembered;  // Oldest first.
@@ -79,30 +96,34 @@ struct Gaps {
   bool date_is_denied = false;
   // The most by which changes of ruler have set the present spell's time back, in all.
   int64_t setback_ms = 0;
+  // Of the latest forgotten ones, so that forgetting a gap changes no key's Lapse.
+  GapLengths forgotten_lengths;
 
   uint32_t count() const { return forgotten + remembered.size(); }
-  SpellId SpellAfter(size_t index) const;
-  // Of the gaps after the first `passed`.
-  Lapse Since(uint32_t passed, int64_t ahead_of_date_ms) const;
+  // Of the gaps after the first `passed`. Other clocks are `date_behind_ms` later than the date.
+  Lapse Since(uint32_t passed, int64_t ahead_of_date_ms, int64_t date_behind_ms = 0) const;
   // The lengths of the measured gaps after an entry of this time.
   int64_t MeasuredAfter(WallMs time_ms) const;
   std::optional<OpenGaps> Unmeasured(int64_t ahead_of_date_ms) const;
 
-  void Add(Gap gap, SpellId spell_after);
+  void Add(Gap gap, SpellId spell_after, FormatLevel level = FormatLevel::kNewest);
   // Gives the open gaps the total that the dates show. Throws kRefused if they cannot be right.
   void SettleByDates(int64_t ahead_of_date_ms);
   // The total is from the last entry before each open gap until writes began again.
   void SettleAs(int64_t total_ms);
-  // Records that the gaps from `first` through `last` took this long in all. `first` must be open.
-  void Measure(size_t first, size_t last, int64_t total_ms);
+  // `ahead_ms` gives the least by which an earlier spell's time is ahead of the present one's, if
+  // that is known. It is what all gaps since took.
+  void Measure(const std::function<std::optional<int64_t>(SpellId)>& ahead_ms);
 
   bool operator==(const Gaps&) const = default;
-  HARBOR_FIELDS(spell, remembered, forgotten, forgotten_ms, date_is_denied, setback_ms);
+  HARBOR_FIELDS(spell, remembered, forgotten, forgotten_ms, date_is_denied, setback_ms,
+                forgotten_lengths);
 
  private:
-  int64_t ByDates(size_t index, int64_t ahead_of_date_ms) const;
-  void GiveToOpen(int64_t total_ms);
-  void Share(size_t first, size_t last, int64_t open_ms);
+  Lapse RememberedSince(size_t first, int64_t ahead_of_date_ms, int64_t date_behind_ms) const;
+  GapLength ForgottenSince(uint32_t passed) const;
+  // The open gaps from `first` on took this long in all.
+  void GiveToOpen(size_t first, int64_t open_ms);
 };
 
 }  // namespace harbor

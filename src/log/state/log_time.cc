@@ -15,28 +15,18 @@ WallMs EarlierBy(Deadline deadline, int64_t ms) {
 
 LogTime::Fate LogTime::Judge(Deadline deadline) const {
   if (deadline.never()) return Fate::kLive;
-  const auto [measured_ms, by_date_ms, most_ms, unsure_ms] =
-      gaps.Since(deadline.gaps, ahead_of_date_ms);
-  if (deadline.at_ms <= now_ms + measured_ms) return Fate::kExpired;
-  if (!doubts) return Fate::kLive;
-  const auto outlives = [&](int64_t lapse_ms) {
-    return now_ms + lapse_ms + unsure_ms < deadline.at_ms;
-  };
-  if (!outlives(measured_ms)) return Fate::kInDoubt;
-  if (!by_date_ms || (most_ms && outlives(*most_ms))) return Fate::kLive;
-  // A date that shows less time than has surely passed is wrong, and shows nothing.
-  const bool date_is_possible = *by_date_ms >= measured_ms - kDateSlackMs;
-  return date_is_possible && outlives(*by_date_ms) ? Fate::kLive : Fate::kInDoubt;
+  const Lapse lapse = gaps.Since(deadline.gaps, ahead_of_date_ms, date_behind_ms);
+  if (deadline.at_ms <= now_ms + lapse.least_ms) return Fate::kExpired;
+  const bool is_sure = lapse.most_ms && now_ms + *lapse.most_ms < deadline.at_ms;
+  return is_sure || !doubts ? Fate::kLive : Fate::kInDoubt;
 }
 
 WallMs LogTime::SureEnd(Deadline deadline) const {
-  return EarlierBy(deadline, gaps.Since(deadline.gaps, ahead_of_date_ms).measured_ms);
+  return EarlierBy(deadline, gaps.Since(deadline.gaps, ahead_of_date_ms).least_ms);
 }
 
 WallMs LogTime::LikelyEnd(Deadline deadline) const {
-  const Lapse lapse = gaps.Since(deadline.gaps, ahead_of_date_ms);
-  const int64_t likely_ms = std::max(lapse.measured_ms, lapse.by_date_ms.value_or(0));
-  return EarlierBy(deadline, std::min(likely_ms, lapse.most_ms.value_or(likely_ms)));
+  return EarlierBy(deadline, gaps.Since(deadline.gaps, ahead_of_date_ms).likely_ms);
 }
 
 WallMs LogTime::DateOf(Deadline deadline) const {

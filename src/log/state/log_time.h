@@ -40,6 +40,9 @@ struct LogTime {
   bool doubts = true;
   // Most machines' clocks have left the date, which has not followed them yet.
   bool date_is_denied = false;
+  // By how much those clocks, or another site's, are later than the date.
+  int64_t date_behind_ms = 0;
+  FormatLevel level = FormatLevel::kNewest;  // Of what is written at this moment.
 };
 
 }  // namespace harbor

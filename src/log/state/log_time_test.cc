@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "log/state/stamps.h"
 #include "log/state/workspace.h"
 
 namespace harbor {
@@ -195,6 +196,44 @@ TEST(LogTime, NoKeyExpiresEarlyByAnyDatesOrIsServedLateByRightOnes) {
         }
       }
     }
+  }
+}
+
+TEST(Gaps, ASlowAnswerAboutALaterSpellLengthensNone) {
+  Watched log;
+  const Deadline lease = log.time.After(30 * kMinute + 1);
+  log.Outage(10 * kMinute);
+  log.Outage(20 * kMinute);
+  log.Measure(1);
+  log.time.gaps.Measure(
+      [](SpellId spell) { return spell == SpellId{} ? 30 * kMinute : 20 * kMinute - 400; });
+  EXPECT_EQ(log.time.SureEnd(lease), log.time.now_ms + 1);
+}
+
+TEST(Gaps, StoreNoLengthsBelowTheirLevel) {
+  Gaps gaps;
+  while (gaps.forgotten == 0) {
+    gaps.Add({.length_ms = kMinute}, {}, FormatLevel::kCollections);
+  }
+  EXPECT_FALSE(gaps.forgotten_lengths);
+  const Lapse lapse = gaps.Since(0, 0);
+  EXPECT_EQ(lapse.most_ms, lapse.least_ms + kMinute);
+}
+
+TEST(Stamps, BelowTheirLevelArePlainTimesAndNeverTooOld) {
+  Watched log;
+  log.time.level = FormatLevel::kCollections;
+  const WallMs began_ms = log.time.Date();
+  for (int outages = 0; outages < 2; ++outages) {
+    log.Pass(3 * kMinute);
+    log.Outage(2 * kMinute - 1);
+    log.Pass(1);
+  }
+  // The site was off in minutes 3 to 5, and 8 to 10.
+  for (const auto [given, kept] : {std::pair{1, 1}, {4, 5}, {6, 6}, {9, 10}, {10, 10}}) {
+    const WallMs stamp = StampOfDate(began_ms + given * kMinute, log.time);
+    EXPECT_GT(stamp, 0);
+    EXPECT_EQ(DateOfStamp(stamp, log.time), began_ms + kept * kMinute);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include "core/base/error.h"
 #include "log/state/members.h"
+#include "log/state/stamps.h"
 
 namespace harbor {
 namespace {
@@ -46,11 +47,11 @@ void AddValue(MemberKind member, BytesView value, const LogTime& dates, Details&
   } else if (member == MemberKind::kGroup) {
     details.push_back({"last_id", GroupState::Decode(value).last_delivered.Text()});
   } else if (member == MemberKind::kConsumer) {
-    details.push_back({"seen_ms", ConsumerState::Decode(value).seen_ms - dates.ahead_of_date_ms});
+    details.push_back({"seen_ms", DateOfStamp(ConsumerState::Decode(value).seen_ms, dates)});
   } else if (member == MemberKind::kPending) {
     const Delivery delivery = Delivery::Decode(value);
     details.push_back({"consumer", value.substr(value.size() - delivery.consumer.size())});
-    details.push_back({"delivered_ms", delivery.at_ms - dates.ahead_of_date_ms});
+    details.push_back({"delivered_ms", DateOfStamp(delivery.at_ms, dates)});
     details.push_back(Count("deliveries", delivery.count));
   } else if (member != MemberKind::kSetMember) {
     details.push_back({"value", value});

@@ -83,6 +83,41 @@ TEST(OpenBug, ClocksThatFellBehindInAnUnwatchedOutageServeAKeyLate) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(cut.FateOf(cut.primary(), "token"), kLive), "kLive");
 }
 
+// The date follows them only after 30 s.
+TEST(Gap, MayBeAsLongAsMachinesSayThatHaveJustBeenCorrected) {
+  PowerCut cut(Topology::kAlone);
+  cut.BootPrimary(-8min);
+  cut.Skew(cut.primary(), 0s);
+  cut.RunFor(2s);
+  EXPECT_EQ(cut.FateOf(cut.primary(), "token"), kInDoubt);
+  EXPECT_EQ(cut.FateOf(cut.primary(), "lease"), kLive);
+}
+
+TEST(Gap, MayBeAsLongAsThePeersClocksSayAndIsNotSettledAgainstThem) {
+  for (const Duration skew : {-8min, 8min}) {
+    PowerCut cut(Topology::kPair);
+    cut.Restart(cut.dr(), /*new_boot=*/true);
+    cut.BootPrimary(skew);
+    EXPECT_EQ(cut.FateOf(cut.primary(), "token"), kInDoubt);
+    EXPECT_EQ(cut.FateOf(cut.primary(), "lease"), kLive);
+    EXPECT_TRUE(cut.SettleOutage(cut.primary()).Is(Fault::kRefused));
+  }
+}
+
+TEST(Gap, IsNotBoundedByADateThatTheMachinesDeniedBeforeIt) {
+  Clocks clocks(TwoLogs(Topology::kAlone));
+  Site& site = clocks.primary();
+  clocks.Skew(site, 4min);
+  clocks.RunFor(40s);
+  clocks.Skew(site, 0s);
+  clocks.RunFor(5s);
+  clocks.SetFor(site, "token", 3min);
+  clocks.Stop(site, /*new_boot=*/true);
+  clocks.RunFor(5min);
+  site.BootStopped();
+  EXPECT_EQ(clocks.FateOf(site, "token"), kInDoubt);
+}
+
 TEST(Gap, DoesNotOpenAtAnyOfManySwitchovers) {
   Clocks clocks;
   Operator user(clocks);
@@ -98,7 +133,7 @@ TEST(Gap, DoesNotOpenAtAnyOfManySwitchovers) {
   clocks.Do(*sites[0], true, [](Transaction& data) { EXPECT_EQ(data.time().gaps.count(), 0); });
 }
 
-TEST(OpenBug, AKeyThatOutlivedManyMeasuredOutagesIsInDoubt) {
+TEST(Gap, ThatIsForgottenStillCountsForAKeyThatOutlivedIt) {
   Clocks clocks;
   Site& site = clocks.primary();
   clocks.SetFor(site, "lease", 15min);
@@ -109,8 +144,10 @@ TEST(OpenBug, AKeyThatOutlivedManyMeasuredOutagesIsInDoubt) {
     site.BootStopped();
     clocks.RunFor(10s);
   }
+  clocks.RunFor(ends - 100ms - Now());
+  EXPECT_EQ(clocks.FateOf(site, "lease"), kLive);
   clocks.RunFor(ends + 5s - Now());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(clocks.FateOf(site, "lease"), kExpired), "kExpired");
+  EXPECT_EQ(clocks.FateOf(site, "lease"), kExpired);
 }
 
 TEST(Gap, DoesNotOpenAtThePromotionOfAStandbyThatStayedUp) {

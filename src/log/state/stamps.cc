@@ -1,0 +1,47 @@
+#include "log/state/stamps.h"
+
+namespace harbor {
+namespace {
+
+// A backdated stamp is kBackdated + gaps * kSpan + kSpan / 2 + its time.
+constexpr WallMs kBackdated = -(WallMs{1} << 62);
+constexpr WallMs kSpan = WallMs{1} << 44;
+constexpr WallMs kMostGaps = WallMs{1} << 17;
+
+int64_t LapseMs(uint32_t passed, const LogTime& time) {
+  return time.gaps.Since(passed, time.ahead_of_date_ms).likely_ms;
+}
+
+// `at_ms` is in the log's present time.
+WallMs PlainStamp(WallMs at_ms, const LogTime& time) {
+  const Gaps& gaps = time.gaps;
+  WallMs stamp = at_ms;
+  for (size_t i = gaps.remembered.size(); i-- > 0 && stamp <= gaps.remembered[i].at_ms;) {
+    stamp = std::min(at_ms + LapseMs(gaps.forgotten + i, time), gaps.remembered[i].at_ms + 1);
+  }
+  return stamp;
+}
+
+}  // namespace
+
+WallMs StampOfDate(WallMs date_ms, const LogTime& time) {
+  const Gaps& gaps = time.gaps;
+  const WallMs at_ms = date_ms + time.ahead_of_date_ms;
+  if (gaps.remembered.empty() || at_ms > gaps.remembered.back().at_ms) return at_ms;
+  const bool fits = gaps.count() < kMostGaps && std::abs(at_ms) < kSpan / 2;
+  if (!fits || time.level < FormatLevel::kSafeguards) return PlainStamp(at_ms, time);
+  return kBackdated + gaps.count() * kSpan + kSpan / 2 + at_ms;
+}
+
+WallMs DateOfStamp(WallMs stamp, const LogTime& time) {
+  const auto is_before = [stamp](const Gap& gap) { return gap.at_ms < stamp; };
+  WallMs at_ms = stamp;
+  uint32_t passed = time.gaps.forgotten + std::ranges::count_if(time.gaps.remembered, is_before);
+  if (stamp >= kBackdated && stamp < kBackdated + kMostGaps * kSpan) {
+    at_ms = (stamp - kBackdated) % kSpan - kSpan / 2;
+    passed = (stamp - kBackdated) / kSpan;
+  }
+  return at_ms - LapseMs(passed, time) - time.ahead_of_date_ms;
+}
+
+}  // namespace harbor
