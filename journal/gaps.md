@@ -20,11 +20,24 @@ A model wrote the rule in 70 lines of Python first. It replayed the six open and
 
 The 43 late reads are the limit: ten unwatched minutes, and then clocks nine minutes behind, look exactly like one minute.
 
+## What it must keep
+
+A model wrote this down for 0.4.1, after the mechanism had had many patches. `TimeModel.*` holds the real classes to the first five, in stories of 256 outages and as many promotions.
+
+1. A key never expires early, whatever the dates are.
+2. Under right dates, or with every gap measured, it is late only by the delays of the messages that measured and promoted.
+3. Once each gap is measured, no key is in doubt.
+4. A site that stayed up and heard the log is promoted with no gap, and measures the primary's.
+5. An idle time grows as a time to live shrinks.
+6. A log's date is not ahead of its site's, and no reply tells a time that has not come. `DatedDeadline.*` and `TimeToLive.*` check that.
+
+It left three rules. A key's gaps give one range, `Lapse`, against which its deadline is judged. Every gap is measured against the present spell. And the log, not the size of a lead, decides which leads are kept.
+
 ## How it is stored
 
 - **Gaps are in the term,** not in rows or entries. Terms already travel with batches and seeds, and go back with a rewind. A quiet log pays nothing, and a boot costs it two terms.
 - **A deadline keeps its old bytes until the log's first gap,** and then takes three more. High bits of the number were no place for the count, since Redis lets a deadline use all 63.
-- **A term remembers 32 gaps.** A key that has outlived more gives errors for up to the sum of the forgotten ones before it expires.
+- **A term remembers 32 gaps, and the lengths of 256.** A key that has outlived more gives errors for up to the sum of the others before it expires.
 - **A lead that crosses the link is a lower bound,** so delay makes a key late by one trip at most, and never early. The old estimate began from the two dates.
 - **Computed times do not convert to a deadline.** Only constants do, so forgetting the count is a compile error.
 

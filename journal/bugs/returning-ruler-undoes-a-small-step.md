@@ -15,3 +15,5 @@ By reading, two more: a read that hid a key did not wait for the deadline to pas
 
 **Not explained** The real-process reproduction of [a slow first answer](slow-first-answer-serves-keys-late.md) ran 19 times with this fix, on an overloaded machine. Once, 4 of 30 keys were served up to 1.3 s late. Once, the primary's three nodes ended while they were being paused and resumed, with no message and no fault that the kernel logged. Neither recurred, and the build before passed 6 of 6.
 [A pause inside a comparison](pause-inside-a-clock-comparison.md), which was found later, would explain the first. That is not proved.
+
+A model later reproduced the second symptom. It paused three nodes of one process group, and let their parent end. The kernel sends `SIGHUP` to such an orphaned group, and all three ended with no message. So a script's shell that ends during a pause would explain it. The first run kept no exit codes, so that is not proved either.

@@ -6,6 +6,6 @@
 
 **Fix** It waits too. That covers `TTL`, a script's `TIME` and idle times.
 
-**Test** `TimeToLive.IsNotShortAfterARestart`.
+**Test** `TimeToLive.IsNotShortOnANodeThatIsUnsureOfTheTime`, which gives the owner that error. A node usually sheds it before a log opens: 27 restarts of real processes did not show the bug.
 
 **Cost** Such a read waits for up to twice its node's error, as a write does: 0.2 s just after a restart, and usually under a millisecond.

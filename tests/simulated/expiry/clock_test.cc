@@ -322,8 +322,12 @@ TEST(BootWithClocksBehind, ExpiresNothingEarlyAtARightBootThoughThePeerHasGoneAh
   clocks.Skew(site, {});
   site.BootStopped();
   clocks.RunFor(kLongNtpWait);
-  EXPECT_TRUE(clocks.Has(site, "lease"));
+  // Nothing tells this from a right peer and an outage of two hours.
+  EXPECT_TRUE(clocks.IsInDoubt(site, "lease"));
   EXPECT_TRUE(clocks.Keeps(site, "meanwhile"));
+  clocks.Skew(clocks.dr(), {});
+  clocks.RunFor(5s);
+  EXPECT_TRUE(clocks.Has(site, "lease"));
 }
 
 // The two dates are as far apart after the boot as before it.

@@ -1,5 +1,7 @@
 // The dates that clients give, and the times that they are told, to a few milliseconds.
 
+#include <gtest/gtest-spi.h>
+
 #include "testkit/simulator/clocks_fixture.h"
 
 namespace harbor::simulate {
@@ -73,21 +75,40 @@ TEST(DatedDeadline, KeepsItsDateThroughSlowAnswersRestartsAndAPromotion) {
   EXPECT_EQ(Look(clocks, clocks.dr()).date_ms, date_ms);
 }
 
-// Nodes that have restarted are unsure of the time at first.
-TEST(TimeToLive, IsNotShortAfterARestart) {
+// A node that has restarted is unsure of the time until it gets a quick answer.
+TEST(TimeToLive, IsNotShortOnANodeThatIsUnsureOfTheTime) {
   Clocks clocks(TwoLogs(Topology::kAlone));
   Site& site = clocks.primary();
   const WallMs end_ms = WallNow() + 1h / 1ms;
   clocks.SetFor(site, "lease", 1h);
-  clocks.Stop(site, /*new_boot=*/false);
-  clocks.RunFor(2s);
-  site.BootStopped();
-  clocks.AwaitOpeningAsPrimary(site);
-  for (int reads = 0; reads < 200; ++reads) {
+  for (int reads = 0; reads < 20; ++reads) {
+    Node& owner = clocks.Owner(site);
+    {
+      const auto entered = owner.machine.Enter();
+      ClusterClock& clock = owner.core->cluster().clock();
+      SteadyFix fix = clock.fix();
+      fix.error = 101ms;
+      clock.Set(clock.base(), fix, /*agreed=*/true);
+    }
     const int64_t left_ms = Look(clocks, site).left_ms;
     ASSERT_LE(end_ms - WallNow() - left_ms, kRoundingMs) << reads;
-    clocks.RunFor(10ms);
+    clocks.RunFor(130ms);
   }
+}
+
+TEST(OpenBug, SwitchoversMakeOldAndDatedKeysLate) {
+  Clocks clocks;
+  Site& site = clocks.primary();
+  clocks.SetFor(site, "lease", 1h);
+  const WallMs end_ms = WallNow() + 1h / 1ms;
+  Operator user(clocks);
+  user.Complete("switchover", [&] { return user.Switchover(site, clocks.dr()); });
+  clocks.RunFor(3s);
+  user.Complete("switchover", [&] { return user.Switchover(clocks.dr(), site); });
+  clocks.RunFor(3s);
+  const int64_t left_ms = end_ms - WallNow();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(Look(clocks, site).left_ms, left_ms + kRoundingMs), "left_ms");
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(DateAheadMs(clocks, 0s), -kRoundingMs - 10), "DateAheadMs");
 }
 
 }  // namespace
