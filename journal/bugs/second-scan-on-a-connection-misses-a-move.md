@@ -9,16 +9,21 @@ cleanly with 321 of 400 keys. So does a single scan that opens each connection o
 
 **Fix** Each node remembers its last 4,096 `SCAN 0`s, by user, host and options. At the first `SCAN 0` after it has lost a log, it asks the other owners for theirs.
 Each start that another node saw before the move, and that this node has not seen, fails one such `SCAN 0` here, up to two. It also fails while an owner does not answer.
+Starts no longer count once that scan has started again after the move. The next live node keeps a copy of the starts, and gives it back after a restart.
 
-**Test** `BegunScansTest.*`, and `test_a_scan_that_a_move_overtook_fails_on_a_new_connection`, which fails on 0.4.0.
+**Test** `BegunScansTest.*`, and the two scans of `test_moves_under_clients.py`, which fail on 0.4.0.
+We also had 45 slow scanners open a new connection to each node, through eight restarts. On 0.4.0, 41 scans missed keys and 172 were whole. With the fix, in two runs, 0 and 4 missed keys, and 125 and 134 were whole.
+Those 4 were not traced. They may have begun just before, while a node still ran 0.4.0.
 
-**Cost** One call to each owner after a move. A scan that was given up before it reached this node causes one needless error within an hour of a move, and at most two if many were alike.
+**Wrong guesses** At first every unmatched start counted. Then each try that had failed during the move cost another, and only one scan of that load got through.
+
+**Cost** One call to each owner after a move, and up to five copies a second while scans begin. A scan that was given up can cause a needless error within an hour of a move.
 
 ## What is left
 
 1. One of several alike scans from a host takes another's error. `OpenBugOfScans.OneThatStartsAgainTakesTheErrorOfAnotherThatIsAlike` is expected to fail.
 2. The slot map was already outdated when the scan began, and lacks a node. An old connection gets one error, and a new one none.
-3. A node has forgotten: it restarted during the scan, has seen 4,096 starts since, or the move is over an hour old. Storing the starts would narrow this. It was not built.
+3. The counts are off: a node restarted together with the one that had its copy, has seen 4,096 starts since, or earlier had alike scans that skipped the other node. Or the move is over an hour old.
 
 **No complete fix exists for 1 and 2** that keeps three things: a node has one address, a scan of a quiet cluster returns each key once, and a client that starts again gets through in the end.
 

@@ -71,24 +71,42 @@ def test_ioredis_overdraws_no_account_whose_watch_it_has_left_behind(site, fault
         wait_until(lambda: [step("watch"), step("read"), step("debit")][2] == [[None, 0]])
 
 
+def scan(site, name, count):
+    with suppress(ReplyError), Connection(nodes(site)[name]) as connection:
+        return connection.call("SCAN", 0, "COUNT", count)
+
+
+def await_scans(site):
+    wait_until(lambda: all([scan(site, name, 1) for name in set(owners(site))]), "the moves' end")
+
+
+def bring_back(site, process):
+    site.start(process)
+    wait_until(lambda: is_balanced(site), "a balance")
+    await_scans(site)
+
+
 def test_a_scan_that_a_move_overtook_fails_on_a_new_connection(site):
-    def scan(name, count):
-        with suppress(ReplyError), Connection(nodes(site)[name]) as connection:
-            return connection.call("SCAN", 0, "COUNT", count)
-
-    def await_scans():
-        wait_until(lambda: all([scan(name, 1) for name in set(owners(site))]), "the moves' end")
-
     returning, *others = nodes(site)
     stop(site, returning)
-    await_scans()
+    await_scans(site)
     first, _, loser = sorted(others, key=owners(site).count)
-    wait_until(lambda: scan(first, 1000))
-    site.start(site.processes("node")[0])
-    wait_until(lambda: is_balanced(site), "a balance")
-    await_scans()
-    assert scan(loser, 1000) is None
-    wait_until(lambda: scan(loser, 1000))
+    wait_until(lambda: scan(site, first, 1000))
+    bring_back(site, site.processes("node")[0])
+    assert scan(site, loser, 1000) is None
+    wait_until(lambda: scan(site, loser, 1000))
+
+
+def test_a_scan_that_a_restart_overtook_fails_in_either_order(site):
+    restarted, *others = nodes(site)
+    wait_until(lambda: scan(site, restarted, 1000))
+    wait_until(lambda: scan(site, others[0], 2000))
+    stop(site, restarted)
+    await_scans(site)
+    loser = max(others, key=owners(site).count)
+    bring_back(site, site.processes("node")[0])
+    assert [scan(site, loser, 1000), scan(site, restarted, 2000)] == [None, None]
+    wait_until(lambda: scan(site, loser, 1000) and scan(site, restarted, 2000))
 
 
 def test_an_import_notices_that_its_source_has_dropped_a_write(start_pair, target):

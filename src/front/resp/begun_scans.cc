@@ -11,27 +11,62 @@ constexpr size_t kMostStarts = 4096;
 constexpr int kMostAlike = 2;
 constexpr Duration kLongestScan = 1h;
 
+Instant Before(Instant time, uint64_t age_ms) { return time - std::chrono::milliseconds(age_ms); }
+
 }  // namespace
+
+void ScanHistory::Age(Duration by) {
+  span_ms += by / 1ms;
+  for (Start& start : starts) {
+    start.age_ms += by / 1ms;
+  }
+}
 
 ScanHistory BegunScans::History() const {
   const auto age_ms = [now = Now()](Instant at) -> uint64_t { return (now - at) / 1ms; };
   ScanHistory history{.span_ms = age_ms(complete_since_)};
   for (const Start& start : starts_) {
-    if (start.kind == Kind::kAnswered) history.starts.push_back({start.scan, age_ms(start.at)});
+    history.starts.push_back({start.scan, age_ms(start.at), start.kind == Kind::kRefused});
   }
   return history;
 }
 
-bool BegunScans::NeedsCount() const {
-  return ask_ && uncounted_move_ && Now() < *uncounted_move_ + kLongestScan;
+void BegunScans::Inherit(const ScanHistory& earlier) {
+  const Instant now = Now();
+  std::vector<Start> starts;
+  starts.reserve(earlier.starts.size());
+  for (const auto& [scan, age_ms, refused] : earlier.starts) {
+    starts.push_back({std::min(Before(now, age_ms), started_ - 1ms),
+                      refused ? Kind::kRefused : Kind::kAnswered, scan});
+  }
+  const auto own = std::ranges::lower_bound(starts_, started_, {}, &Start::at);
+  if (starts.empty() || (own != starts_.begin() && std::prev(own)->at >= starts.back().at)) return;
+  starts_.insert(starts_.erase(starts_.begin(), own), starts.begin(), starts.end());
+  complete_since_ = Before(now, earlier.span_ms);
+  NoteChange();
+  NoteMove(last_move_);
 }
 
-Task<> BegunScans::Count() {
-  if (NeedsCount()) co_await rounds_.Join();
+void BegunScans::NoteChange() {
+  while (starts_.size() > kMostStarts) {
+    starts_.pop_front();
+    complete_since_ = starts_.front().at;
+  }
+  ++changes_;
+  changed_.Notify();
+}
+
+void BegunScans::NoteMove(Instant known_at) {
+  last_move_ = known_at;
+  is_counted_ = false;
+}
+
+Task<> BegunScans::Count(uint64_t scan) {
+  if (MayBeOvertaken(scan)) co_await rounds_.Join();
 }
 
 Task<> BegunScans::AskOwners() {
-  const Instant move = uncounted_move_.value_or(kNever);
+  const Instant move = last_move_;
   const Instant asked_at = Now();
   if (asked_at < move) co_return;
   std::set<NodeId> asked = {router_.self(), NodeId{}};
@@ -49,23 +84,19 @@ Task<> BegunScans::AskOwners() {
       if (count > 0) overtaken[scan] = std::max(overtaken[scan], std::min(count, kMostAlike));
     }
   }
-  if (uncounted_move_ != move) co_return;
-  uncounted_move_.reset();
+  if (last_move_ != move) co_return;
+  is_counted_ = true;
   overtaken_ = std::move(overtaken);
-  overtaken_until_ = move + kLongestScan;
 }
 
 std::map<uint64_t, int> BegunScans::Unmatched(const ScanHistory& other, Instant asked_at,
                                               Instant move) const {
-  const auto instant = [&](uint64_t age_ms) {
-    return asked_at - std::chrono::milliseconds(age_ms);
-  };
   std::vector<Start> starts(starts_.begin(), starts_.end());
   for (const ScanHistory::Start& start : other.starts) {
-    const Instant at = instant(start.age_ms);
-    if (at < move) starts.push_back({at, Kind::kElsewhere, start.scan});
+    const Instant at = Before(asked_at, start.age_ms);
+    if (at < move && !start.refused) starts.push_back({at, Kind::kElsewhere, start.scan});
   }
-  const Instant since = std::max(complete_since_, instant(other.span_ms));
+  const Instant since = std::max(complete_since_, Before(asked_at, other.span_ms));
   std::erase_if(starts, [since](const Start& start) { return start.at < since; });
   std::ranges::sort(starts);
   std::map<uint64_t, int> unmatched;
@@ -73,24 +104,29 @@ std::map<uint64_t, int> BegunScans::Unmatched(const ScanHistory& other, Instant 
     int& count = unmatched[start.scan];
     if (start.kind == Kind::kElsewhere) {
       ++count;
-    } else if (start.kind == Kind::kAnswered || count > 0) {
-      // A scan that is refused does not go on to the other node.
+    } else if (start.kind == Kind::kAnswered) {
       --count;
+    } else if (count > 0) {
+      // A scan that is refused does not go on to the other node, so it only matches an earlier
+      // start.
+      count = std::min(count, kMostAlike) - 1;
     }
+  }
+  // One that has started again since has ended. Else each try that failed during the move would
+  // cost another.
+  for (const ScanHistory::Start& start : other.starts) {
+    if (Before(asked_at, start.age_ms) >= move) unmatched.erase(start.scan);
   }
   return unmatched;
 }
 
 bool BegunScans::MayBeOvertaken(uint64_t scan) const {
-  return NeedsCount() || (Now() < overtaken_until_ && overtaken_.contains(scan));
+  return ask_ && Now() < last_move_ + kLongestScan && (!is_counted_ || overtaken_.contains(scan));
 }
 
 void BegunScans::NoteStart(uint64_t scan, bool refused) {
-  if (starts_.size() == kMostStarts) {
-    starts_.pop_front();
-    complete_since_ = starts_.front().at;
-  }
   starts_.push_back({Now(), refused ? Kind::kRefused : Kind::kAnswered, scan});
+  NoteChange();
   const auto overtaken = overtaken_.find(scan);
   if (overtaken != overtaken_.end() && --overtaken->second == 0) overtaken_.erase(overtaken);
 }

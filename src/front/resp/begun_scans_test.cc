@@ -70,8 +70,20 @@ TEST_F(BegunScansTest, ScansThatEndedBeforeTheMoveCauseNoErrorInEitherOrder) {
     ScanThere("SCAN 0 COUNT 5");
   }
   SwapLogs();
-  ScanThere();
   EXPECT_FALSE(IsRefusedHere());
+  EXPECT_FALSE(IsRefusedHere("SCAN 0 COUNT 5"));
+}
+
+TEST_F(BegunScansTest, TriesThatWereGivenUpCostFewErrorsAndNoneOnceTheScanHasStartedAgain) {
+  for (int i = 0; i < 10; ++i) {
+    ScanThere();
+    ScanThere("SCAN 0 COUNT 5");
+  }
+  SwapLogs();
+  EXPECT_TRUE(IsRefusedHere());
+  EXPECT_TRUE(IsRefusedHere());
+  EXPECT_FALSE(IsRefusedHere());
+  ScanThere("SCAN 0 COUNT 5");
   EXPECT_FALSE(IsRefusedHere("SCAN 0 COUNT 5"));
 }
 

@@ -34,6 +34,11 @@ Task<Empty> KeepAll(WatchCopies& copies, CopyWatches request) {
   co_return {};
 }
 
+Task<Empty> ReceiveScans(ScanCopies& copies, CopyScans request) {
+  copies.Receive(std::move(request));
+  co_return {};
+}
+
 }  // namespace
 
 void ConnectFellowPorts(Node& node, Cluster& cluster, RpcServer& server) {
@@ -43,9 +48,13 @@ void ConnectFellowPorts(Node& node, Cluster& cluster, RpcServer& server) {
   node.watch_relay.Connect([&cluster](NodeId to, const std::vector<LostWatch>& watches) {
     return cluster.Call(to, NoteLostWatches{watches}, kCall);
   });
+  const auto send = [&cluster](NodeId to, const auto& request) {
+    return cluster.Call(to, request, kCall);
+  };
+  server.Handle<CopyScans>(std::bind_front(ReceiveScans, std::ref(node.scan_copies)));
+  node.scan_copies.Connect(send);
   server.Handle<CopyWatches>(std::bind_front(KeepAll, std::ref(node.watch_copies)));
-  node.watch_copies.Connect(
-      [&cluster](NodeId to, const CopyWatches& copies) { return cluster.Call(to, copies, kCall); });
+  node.watch_copies.Connect(send);
 }
 
 }  // namespace harbor::resp

@@ -1,13 +1,13 @@
 #pragma once
 
 #include "front/resp/authenticator.h"
-#include "front/resp/begun_scans.h"
 #include "front/resp/counters.h"
 #include "front/resp/options.h"
 #include "front/resp/peer_rounds.h"
 #include "front/resp/primary_site.h"
 #include "front/resp/recent_keys.h"
 #include "front/resp/request_job.h"
+#include "front/resp/scan_copies.h"
 #include "front/resp/watch_copies.h"
 #include "front/resp/watch_relay.h"
 #include "log/owner/served_log.h"
@@ -101,6 +101,7 @@ class Node {
   PrimarySite primary_site{router, options.find_primary, [this] { view_replies.clear(); }};
   RecentKeys recent_keys;
   BegunScans begun_scans{router};
+  ScanCopies scan_copies{router, begun_scans};
   WatchCopies watch_copies{router, jobs->lost_watches};
   WatchRelay watch_relay{router, jobs->lost_watches};
   uint64_t last_client_id = 0;

@@ -259,18 +259,21 @@ std::optional<uint16_t> OnlySlotOf(BytesView pattern) {
   return SlotOf(text);
 }
 
+// What a scan's starts on all nodes have in common. Nothing if this node has all of its keys.
+std::optional<uint64_t> NameOfScan(const Client& client, const ScanOptions& options) {
+  const std::optional<uint16_t> slot = OnlySlotOf(options.pattern);
+  if (slot && client.node.Owns(client.node.LogOf(*slot))) return std::nullopt;
+  return client.Sender() ^
+         Crc32c(fmt::format("{} {} {}", options.count, options.type.value_or(""), options.pattern));
+}
+
 // A log could go from a node that the client has yet to scan to one that it has finished. The error
 // is none that libraries retry, since they would go on with this node alone.
-void RequireNoMove(Client& client, const ScanOptions& options, bool starts) {
-  Node& node = client.node;
+void RequireNoMove(Client& client, std::optional<uint64_t> starting) {
   bool may_miss = !LogsStay(client);
-  const std::optional<uint16_t> slot = OnlySlotOf(options.pattern);
-  if (starts && !(slot && node.Owns(node.LogOf(*slot)))) {
-    const uint64_t scan =
-        client.Sender() ^
-        Crc32c(fmt::format("{} {} {}", options.count, options.type.value_or(""), options.pattern));
-    may_miss |= node.begun_scans.MayBeOvertaken(scan);
-    node.begun_scans.NoteStart(scan, may_miss);
+  if (starting) {
+    may_miss |= client.node.begun_scans.MayBeOvertaken(*starting);
+    client.node.begun_scans.NoteStart(*starting, may_miss);
   }
   if (!may_miss) return;
   Reject(
@@ -283,7 +286,8 @@ Task<> Scan(Client& client, Args args, Reply& reply) {
   Cursors& cursors = node.jobs->cursors;
   const uint64_t cursor = CursorArg(args[1]);
   const ScanOptions options = ParseOptions(args.subspan(2), Type::kNone);
-  if (cursor == 0) co_await node.begun_scans.Count();
+  const auto starting = cursor == 0 ? NameOfScan(client, options) : std::nullopt;
+  if (starting) co_await node.begun_scans.Count(*starting);
   const std::vector<uint32_t> logs = ShownLogs(node);
   const Bytes subject = fmt::format("logs {}", fmt::join(logs, " "));
   Cursors::Place place = cursor == 0 ? Cursors::Place{subject} : cursors.Load(cursor);
@@ -291,7 +295,7 @@ Task<> Scan(Client& client, Args args, Reply& reply) {
   if (client.BelongsElsewhere()) {
     Reject("ERR this node is not the primary's; read the slot map, and start SCAN again from 0");
   }
-  RequireNoMove(client, options, /*starts=*/cursor == 0);
+  RequireNoMove(client, starting);
 
   std::vector<Bytes> keys;
   // Goes on to further logs until the page is full, so that a small node is scanned in one call.

@@ -26,21 +26,10 @@ void WatchCopies::End(uint64_t id) {
   unsent_[id] = {.id = id, .settled = true};
 }
 
-std::optional<WatchCopies::Process> WatchCopies::Keeper() const {
-  const auto& members = router_.view().members;
-  const auto self = members.find(router_.self());
-  if (self == members.end()) return std::nullopt;
-  for (auto next = self;;) {
-    if (++next == members.end()) next = members.begin();
-    if (next == self) return std::nullopt;
-    if (next->second.up) return Process(next->first, next->second.incarnation);
-  }
-}
-
 Task<> WatchCopies::SendChanges() {
   std::optional<Process> in_step;
   while (true) {
-    const std::optional<Process> keeper = Keeper();
+    const std::optional<Process> keeper = NextLiveProcess(router_);
     const Watches unsent = std::exchange(unsent_, {});
     if (keeper && (!unsent.empty() || (keeper != in_step && !own_.empty()))) {
       const NodeId self = router_.self();

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "front/resp/lost_watches.h"
-#include "log/owner/served_log.h"
+#include "front/resp/next_process.h"
 
 namespace harbor::resp {
 
@@ -36,11 +36,9 @@ class WatchCopies {
   void Keep(const CopyWatches& copies);
 
  private:
-  using Process = std::pair<NodeId, Incarnation>;
   using Watches = std::map<uint64_t, LostWatch>;  // By id.
 
   void End(uint64_t id);
-  std::optional<Process> Keeper() const;
   Task<> SendChanges();
   Task<> ReportTheDead();
 
