@@ -72,7 +72,8 @@ struct MoveHold {
   uint64_t hold = 0;
   LogPoint after;
   WallMs backup_ms = 0;
-  HARBOR_FIELDS(log, hold, after, backup_ms);
+  Added<uint64_t> replaced;  // The hold that 0.4.0 made for the same backup. It is dropped.
+  HARBOR_FIELDS(log, hold, after, backup_ms, replaced);
 };
 
 }  // namespace harbor

@@ -147,6 +147,10 @@ Task<Empty> AnswerMoveHold(OpenLog& open_log, MoveHold request) {
   open_log.context.RequireWritable();
   const Pinning hold{HoldName(request.hold), request.after, request.backup_ms};
   co_await open_log.directory->Commit({.pin = hold}).Get();
+  const auto& pins = open_log.state().past.pins;
+  if (request.replaced && pins.contains(hold.name) && pins.contains(HoldName(*request.replaced))) {
+    co_await open_log.directory->Commit({.unpin = Unpinning{HoldName(*request.replaced)}}).Get();
+  }
   co_return {};
 }
 

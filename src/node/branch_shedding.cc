@@ -22,7 +22,6 @@ constexpr Duration kAskAgainInterval = 1s;
 constexpr Duration kFreeingTime = 5s;
 // One refused write makes a disk seem full for a second. And in this time trims may free enough.
 constexpr Duration kFullForSure = 3s;
-constexpr Duration kLongestRestart = 10min;
 constexpr size_t kLogsAtOnce = 128;
 // Branches are small if they hold less than this part of the disks' reserves.
 constexpr uint64_t kSmallDivisor = 8;
@@ -46,16 +45,6 @@ std::optional<Branch> NextToGo(const View& view, const RoomFacts& facts) {
   const auto first = std::ranges::min_element(all, {}, StepThatTakes);
   if (first == all.end() || StepThatTakes(*first) > WhatGivesWay(facts)) return std::nullopt;
   return *first;
-}
-
-// A drop cannot be undone, so it counts the room of nodes that may only be restarting.
-RoomFacts LastingRoomOf(View view) {
-  for (auto& [id, member] : view.members) {
-    if (!member.up && WallNow() - member.since_ms >= kLongestRestart / 1ms) continue;
-    member.up = true;
-    member.stopping = false;
-  }
-  return RoomOf(view);
 }
 
 // Null unless the reseed has emptied the logs, and nobody has promoted the cluster since.

@@ -120,6 +120,17 @@ def test_a_replaced_primary_is_not_closed_though_no_sentinel_is_asked(target, se
     assert not is_closed(source.leader)
 
 
+def test_a_replica_that_vanishes_with_its_sentinel_holds_a_cutover_up(target, servers):
+    source = Watched(servers)
+    follow(target, source.leader)
+    for server in (source.sentinel, source.replica):
+        servers.kill(server)
+    wait_until(lambda: info(source.leader, "connected_slaves") == "0")
+    target.running.send_signal(signal.SIGUSR1)
+    target.wait_for("may have taken over")
+    assert not is_closed(source.leader)
+
+
 def test_the_operator_can_speak_for_sentinels_that_are_gone(target, servers):
     source = Watched(servers)
     wait_until(lambda: b"cmdstat_publish" in call(source.leader, "INFO", "commandstats"))

@@ -2,6 +2,7 @@
 
 #include "core/runtime/backoff.h"
 #include "core/runtime/promise.h"
+#include "log/format/date_cuts.h"
 
 namespace harbor {
 namespace {
@@ -55,6 +56,7 @@ class Player {
         history_(trail.history) {
     for (Term& term : history_.terms) {
       term.id = IdLike(term.id, Mix(Raw(term.id) ^ Raw(restoring.id)));
+      LearnLengths(term.gaps, trail.history.terms.back().gaps);
       term.founder = restoring.id;
       term.tags = {kBackupAsSource};
     }

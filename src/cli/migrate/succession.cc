@@ -68,14 +68,14 @@ void Succession::Hear(const Source& source, const std::string& address,
     evicted_as_replica_.try_emplace(info.Text("run_id"), info.Number("evicted_keys"));
 }
 
-void Succession::RequireConsentOfSentinels(const std::string& shard, const ServerInfo& info) {
+bool Succession::RequireConsentOfSentinels(const std::string& shard, const ServerInfo& info) {
   using enum Sentinels::Hearsay;
   if (const auto verdict = sentinels_.Ask()) {
     if (verdict->is_failing_over || !verdict->run_ids.contains(info.Text("run_id")))
       Fail(Fault::kUnavailable, "Sentinel does not take {} for the primary", shard);
-    return;
+    return true;
   }
-  if (is_primary_) return;
+  if (is_primary_) return true;
   constexpr const char* kRemedy = "If it is the present primary, add --is-primary";
   if (sentinels_.hearsay() == kSilence || sentinels_.hearsay() == kGone)
     Fail(Fault::kUnavailable, "{} is out of touch with its Sentinels. {}", shard, kRemedy);
@@ -89,10 +89,12 @@ void Succession::RequireConsentOfSentinels(const std::string& shard, const Serve
          "&__sentinel__:hello. {}",
          shard, kRemedy);
   }
+  return sentinels_.announced().empty();
 }
 
 void Succession::RequireNoSuccessor(const Source& source) {
-  RequireConsentOfSentinels(source.shards()[0], source.infos().at(source.shards()[0]));
+  const bool has_consent =
+      RequireConsentOfSentinels(source.shards()[0], source.infos().at(source.shards()[0]));
   std::map<std::string, load::Command> questions;
   for (const auto& [address, replica] : replicas_) {
     questions[address] = WhoAreYou();
@@ -101,7 +103,8 @@ void Succession::RequireNoSuccessor(const Source& source) {
     Hear(source, address, reply);
     const Replica& replica = replicas_[address];
     if (!reply.ok()) {
-      const bool has_stopped = replica.has_followed && IsRefusedConnection(reply.error());
+      const bool has_stopped =
+          has_consent && replica.has_followed && IsRefusedConnection(reply.error());
       if (replica.is_vouched_for || has_stopped) continue;
       Fail(Fault::kUnavailable,
            "the replica {} has left its primary and does not answer, so it may have taken over",

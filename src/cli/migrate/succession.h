@@ -43,7 +43,8 @@ class Succession {
     std::string primary;          // The address by which it knows that.
   };
 
-  void RequireConsentOfSentinels(const std::string& shard, const ServerInfo& info);
+  // Yields false if the source has Sentinels, and only their old announcements speak for it.
+  bool RequireConsentOfSentinels(const std::string& shard, const ServerInfo& info);
   void Hear(const Source& source, const std::string& address, Result<load::Reply>& reply);
   // Yields the address and INFO of that server, or of its primary if it is a replica.
   std::pair<std::string, ServerInfo> PrimaryOf(std::string address) const;

@@ -32,11 +32,14 @@ Task<bool> RefreshAndConfirm(Site& site) {
 void CheckOthersSuffice(Site& site, const Member& member) {
   View without = site.view();
   without.members.erase(member.id());
+  const bool has_last_room = HasRoom(site.view()) && !HasRoom(without);
   try {
     PlaceInGroup(Cluster(site.network(), site.meta(), {}, std::move(without)), 0);
   } catch (const Error& error) {
     Fail(Fault::kRefused, "without {}, {}", member.name, error.what());
   }
+  if (has_last_room)
+    Fail(Fault::kRefused, "without {}, too few disks have room to write", member.name);
 }
 
 // Why the first log that may need these nodes does, or nothing.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cli/operate/feeding.h"
+#include "cli/operate/old_copy.h"
 #include "cli/operate/peers.h"
 #include "cli/operate/reigns.h"
 #include "cli/operate/row_export.h"
@@ -195,6 +196,8 @@ Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed) {
     rejoined.rows += count;
   }
   if (reseed) {
+    co_await change.Check();
+    rejoined.why_no_old_copy = co_await KeepOldCopy(site, ours);
     co_await CheckReaches(primary, site);
     // Being deposed, this cluster makes no new claim until it has been emptied.
     const std::string name = site.settings().name;

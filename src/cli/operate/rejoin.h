@@ -14,6 +14,7 @@ struct Rejoined {
   Filter held;  // The keys that the cluster had.
   uint64_t exported = 0;
   uint64_t rows = 0;  // Exported as well, where a log no longer held the writes.
+  std::optional<std::string> why_no_old_copy;  // As KeepOldCopy yields it.
 };
 
 // Makes `site` a standby of `primary`: exports the writes that `primary` lacks, and goes back to

@@ -96,20 +96,31 @@ class ExportVerb : public Verb {
     Gather<> running;
     for (uint32_t log = 0; log < site.settings().logs || running.pending() > 0;) {
       for (; log < site.settings().logs && running.pending() < kLogsAtOnce; ++log) {
-        running.Add(log,
-                    WriteLog(KeySource(site, branch.LogFor(LogId{log}), filter_), file, progress));
+        running.Add(log, WriteLog(site, branch, LogId{log}, file, progress));
       }
       if (auto finished = co_await running.Next()) *finished->result;
     }
   }
 
-  Task<> WriteLog(KeySource source, rdb::FileWriter& file, Progress& progress) {
+  Task<> WriteLog(Site& site, Branch branch, LogId parent, rdb::FileWriter& file,
+                  Progress& progress) {
+    KeySource source(site, branch.LogFor(parent), filter_);
+    const Gaps gaps = (co_await site.CallOwner(ReadKeyStates{branch.LogFor(parent)})).gaps;
     for (std::vector<HeldPart> page; !(page = co_await source.Next()).empty();) {
       if (WasInterrupted()) Fail(Fault::kRefused, "stopped before the end, so no file was made");
       while (page[0].part.first && file.is_within_key()) {
         co_await key_ended_.Wait();
       }
       for (const HeldPart& held : page) {
+        // Redis would drop the key on that guess.
+        const bool has_passed =
+            held.part.expires_ms != 0 && held.part.expires_ms <= branch.moment_ms;
+        if (has_passed && !gaps.Since(held.deadline.gaps, 0).most_ms &&
+            site.settings().TakesWrites()) {
+          Fail(Fault::kRefused,
+               "a key may have expired in an outage that was not yet measured; run `harbor "
+               "settle-outage`, and export a later time");
+        }
         file.Add(held.part);
       }
       if (!file.is_within_key()) key_ended_.Notify();

@@ -281,6 +281,10 @@ class RejoinVerb : public Verb {
     json_ ? PrintJson(rejoined, out) : PrintExported(out);
     std::ignore = std::fflush(stdout);
     const std::string name = admin.config().name();
+    if (rejoined.why_no_old_copy) {
+      fmt::print(stderr, "{} keeps no old copy while it is seeded: {}\n", name,
+                 *rejoined.why_no_old_copy);
+    }
     const Settings& leader = from->view().settings;
     if (const Peer* peer = leader.FindPeer(name);
         peer != nullptr && (reseed_ || peer->filter.Covers(rejoined.held))) {

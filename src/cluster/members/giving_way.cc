@@ -13,6 +13,19 @@ RoomFacts RoomOf(const View& view) {
   return facts;
 }
 
+RoomFacts LastingRoomOf(const View& view) {
+  constexpr Duration kLongestRestart = 10min;
+  const RoomFacts now = RoomOf(view);
+  if (WhatGivesWay(now) == GiveWay::kNothing) return now;
+  View restarted = view;
+  for (auto& [id, member] : restarted.members) {
+    if (!member.up && WallNow() - member.since_ms >= kLongestRestart / 1ms) continue;
+    member.up = true;
+    member.stopping = false;
+  }
+  return std::ranges::min(now, RoomOf(restarted), {}, WhatGivesWay);
+}
+
 GiveWay WhatGivesWay(const RoomFacts& facts) {
   if (facts.is_full) return facts.holds_up_source ? GiveWay::kWayBack : GiveWay::kAllThatIsSpare;
   switch (facts.headroom) {

@@ -32,6 +32,8 @@ struct RoomFacts {
 
 // Fills in what the view shows, which is the first two.
 RoomFacts RoomOf(const View& view);
+// For steps that cannot be undone. It counts the room of nodes that may only be restarting.
+RoomFacts LastingRoomOf(const View& view);
 
 GiveWay WhatGivesWay(const RoomFacts& facts);
 // Whether the view alone shows that it has come to this step.

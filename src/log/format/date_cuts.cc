@@ -7,14 +7,6 @@
 namespace harbor {
 namespace {
 
-// Takes in what has been measured since, unless a total may include later gaps.
-void LearnLengths(Gaps& then, const Gaps& now) {
-  const size_t count = then.remembered.size();
-  if (now.forgotten != then.forgotten || now.remembered.size() < count) return;
-  if (now.remembered.size() > count && now.remembered[count].shared_ms > 0) return;
-  std::copy_n(now.remembered.begin(), count, then.remembered.begin());
-}
-
 // Whether two terms put a date at the same moment, as nearly as clocks agree.
 bool DateAlike(const Term& one, const Term& other) {
   return one.gaps.count() == other.gaps.count() && ClocksAgree(one.DateOf(0), other.DateOf(0));
@@ -69,6 +61,13 @@ bool SpansOpenGap(const Gaps& gaps, const LogCut& cut) {
 }
 
 }  // namespace
+
+void LearnLengths(Gaps& then, const Gaps& now) {
+  const size_t count = then.remembered.size();
+  if (now.forgotten != then.forgotten || now.remembered.size() < count) return;
+  if (now.remembered.size() > count && now.remembered[count].shared_ms > 0) return;
+  std::copy_n(now.remembered.begin(), count, then.remembered.begin());
+}
 
 void FailAsAbsent() {
   Fail(Fault::kNotFound, "history does not have that time; `harbor status` shows its reach");

@@ -33,4 +33,7 @@ Task<std::vector<LogCut>> CutsAtDate(const DatedLog& log, WallMs date_ms);
 // Throws kNotFound if there is none, and kRefused if they are of different moments.
 LogCut OnlyCut(std::span<const LogCut> cuts);
 
+// Takes in what has been measured since, unless a total may include later gaps.
+void LearnLengths(Gaps& then, const Gaps& now);
+
 }  // namespace harbor

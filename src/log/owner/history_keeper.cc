@@ -36,7 +36,7 @@ RunningTime HistoryKeeper::Clock() const {
 }
 
 Pressure HistoryKeeper::PressureNow() const {
-  const GiveWay step = WhatGivesWay(RoomOf(context_.cluster.view()));
+  const GiveWay step = WhatGivesWay(LastingRoomOf(context_.cluster.view()));
   if (step >= GiveWay::kAllThatIsSpare) return Pressure::kFull;
   return step >= GiveWay::kOldestHistory ? Pressure::kSome : Pressure::kNone;
 }

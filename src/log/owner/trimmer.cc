@@ -69,6 +69,7 @@ Trimmer::Keep Trimmer::WhatToKeep() {
   RoomFacts facts = RoomOf(context_.cluster.view());
   facts.holds_up_source =
       Now() >= cut_moved_at_ + kStuckCut && Now() < batch_offered_at_ + kSilentSource;
+  facts.holds_up_source = facts.holds_up_source && LastingRoomOf(context_.cluster.view()).is_full;
   const GiveWay step = WhatGivesWay(facts);
   if (step >= GiveWay::kWayBack) return Keep::kForPeers;
   return step >= GiveWay::kAllThatIsSpare ? Keep::kForPromotion : Keep::kForRetention;

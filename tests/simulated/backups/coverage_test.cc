@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "cli/backup/round_writer.h"
+#include "cli/objects/sha256.h"
 #include "log/format/step_back.h"
 #include "testkit/simulator/backup_fixture.h"
 #include "testkit/simulator/lost_etcd_fixture.h"
@@ -173,6 +174,16 @@ TEST(OpenBug, ABackupThatLostAllOfItsNewestRunPassesForAnOlderOne) {
   run.store.objects = before;
   const bool passes = run.Attempt(run.Verify()).ok();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(passes), "passes");
+}
+
+TEST(CoveredWrites, TheHoldOfTheReleaseBeforeIsReplaced) {
+  Backups run;
+  run.WriteToAll();
+  harbor::Site console = Backups::Console(run.dr());
+  *run.Attempt(console.CallOwner(ReadBase{Scenario::kLog, ShortSha256(run.store.url())}));
+  ASSERT_EQ(StateOf(run, run.dr()).past.pins.size(), 1);
+  run.Must(run.BackUp());
+  EXPECT_EQ(StateOf(run, run.dr()).past.pins.size(), 1);
 }
 
 Plan WithFilteredDr() {

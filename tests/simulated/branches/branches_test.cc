@@ -6,6 +6,7 @@
 
 #include <random>
 
+#include "cli/operate/duties.h"
 #include "cluster/members/landing_streams.h"
 #include "cluster/members/placement.h"
 #include "node/log_host.h"
@@ -548,6 +549,29 @@ TEST(Branches, OutlastARestartOfOneNodeWhileAnotherIsFull) {
   drill.RunFor(20s);
   free_it();
   EXPECT_NE(FindOpen(drill.dr().view()), nullptr);
+}
+
+TEST(GivingWay, NeitherARestartNorADrainBesideAFullDiskCostsHistory) {
+  Plan plan = WithNoSpareNode();
+  ++plan.sites[1].nodes;
+  Drill drill(plan);
+  drill.dr().ChangeSettings(
+      [](Settings& settings) { settings.history = HistoryPolicy{24h / 1ms}; });
+  drill.AwaitWatermark(drill.Write(20));
+  drill.Checkpoint(drill.dr());
+  const Position oldest = StateOf(drill, drill.dr()).past.segments.at(0).first;
+  Nodes others = AllOf(drill.dr());
+  std::erase(others, &drill.Owner(drill.dr()));
+  FillDisk(drill, *others.front());
+  drill.RunFor(5s);
+  Console console(drill.dr());
+  const std::string healthy = drill.dr().view().Find(others.back()->id())->name;
+  ASSERT_TRUE(drill.Attempt(BeginDrain(console, healthy)).Is(Fault::kRefused));
+  others.back()->machine.LosePower();
+  drill.RunFor(20s);
+  drill.dr().BootStopped();
+  drill.RunFor(5s);
+  EXPECT_EQ(StateOf(drill, drill.dr()).past.segments.at(0).first, oldest);
 }
 
 TEST(Branches, LostDataOfOneStopsNeitherTheMirrorNorTheDrop) {

@@ -1,0 +1,16 @@
+"""What a standby keeps while it is reseeded."""
+
+from harness import wait_until
+
+
+def test_the_old_copy_can_be_exported_until_the_seed_is_whole(start_pair, tmp_path):
+    pair = start_pair(dr=14, link_rtt_ms=2)
+    pair.client("primary").call("SET", "payment", "confirmed-before-the-reseed")
+    pair.wait_mirrored()
+    pair.run("primary", "peer", "set", "dr", "--rate", "1B/s")
+    pair.run("dr", "rejoin", "--from", "primary", "--export", tmp_path / "lost", "--reseed")
+    pair.run("dr", "export", "--before-reseed", "--rdb", tmp_path / "old.rdb")
+    assert b"confirmed-before-the-reseed" in (tmp_path / "old.rdb").read_bytes()
+    pair.run("primary", "peer", "set", "dr", "--rate", "0")
+    wait_until(lambda: "before-reseed" not in pair.run("dr", "branch", "list").stdout)
+    pair.assert_holds("dr", {"payment": b"confirmed-before-the-reseed"})
