@@ -1,13 +1,17 @@
 """What a standby keeps while it is reseeded."""
 
+import os
+
 from harness import wait_until
 
 
 def test_the_old_copy_can_be_exported_until_the_seed_is_whole(start_pair, tmp_path):
     pair = start_pair(dr=14, link_rtt_ms=2)
     pair.client("primary").call("SET", "payment", "confirmed-before-the-reseed")
+    for i in range(12):  # Too many for one piece of a seed.
+        pair.client("primary").call("SET", f"{{payment}}{i}", os.urandom(1 << 20))
     pair.wait_mirrored()
-    pair.run("primary", "peer", "set", "dr", "--rate", "1B/s")
+    pair.run("primary", "peer", "set", "dr", "--rate", "10kB/s")
     pair.run("dr", "rejoin", "--from", "primary", "--export", tmp_path / "lost", "--reseed")
     pair.run("dr", "export", "--before-reseed", "--rdb", tmp_path / "old.rdb")
     assert b"confirmed-before-the-reseed" in (tmp_path / "old.rdb").read_bytes()

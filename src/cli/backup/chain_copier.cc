@@ -4,7 +4,7 @@
 
 #include <ranges>
 
-#include "cli/objects/sha256.h"
+#include "core/base/checksum.h"
 #include "log/format/step_back.h"
 
 namespace harbor {
@@ -256,7 +256,7 @@ Task<> ChainCopier::MoveHolds(Chains saved) {
     if (!move) continue;
     move->log = log;
     move->hold = hold_;
-    move->replaced = ShortSha256(writer_.store().url());
+    move->replaced = Crc32c(writer_.store().url());
     if (Pack(*move) != holds_[log]) moves.push_back(*move);
   }
   const auto send = [&](size_t i) { return site_.CallOwner(moves[i], {}, kHoldPatience); };

@@ -3,7 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "cli/backup/round_writer.h"
-#include "cli/objects/sha256.h"
+#include "core/base/checksum.h"
 #include "log/format/step_back.h"
 #include "testkit/simulator/backup_fixture.h"
 #include "testkit/simulator/lost_etcd_fixture.h"
@@ -180,7 +180,7 @@ TEST(CoveredWrites, TheHoldOfTheReleaseBeforeIsReplaced) {
   Backups run;
   run.WriteToAll();
   harbor::Site console = Backups::Console(run.dr());
-  *run.Attempt(console.CallOwner(ReadBase{Scenario::kLog, ShortSha256(run.store.url())}));
+  *run.Attempt(console.CallOwner(ReadBase{Scenario::kLog, Crc32c(run.store.url())}));
   ASSERT_EQ(StateOf(run, run.dr()).past.pins.size(), 1);
   run.Must(run.BackUp());
   EXPECT_EQ(StateOf(run, run.dr()).past.pins.size(), 1);
