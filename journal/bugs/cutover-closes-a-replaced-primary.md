@@ -14,8 +14,10 @@ A model that tested this fix found that a Sentinel which was cut off, or whose c
 Three ways to pass were left, each with Sentinels that cannot be asked. A user without `PUBSUB` now listens if the server has any channel. An address that Sentinel announces counts as the server's own only if one of its replicas follows it there.
 And a server that no Sentinel reaches blocks the cutover if its statistics show one's commands, and it has a backlog but no replica. `--is-primary` overrules these doubts, but never a Sentinel's answer.
 
+A later tester had a partition reject connections to both the replica and Sentinel. A replica that refuses connections now counts as stopped only if the source has no Sentinels, or they answer.
+
 A server that has restarted since, and that no Sentinel or replica reaches, is in every byte a lone primary. No import can tell.
 
-**Test** `test_a_replaced_primary_is_not_closed_though_no_sentinel_is_asked`, `test_a_sentinel_that_is_not_heard_gives_no_consent`, `test_a_cutover_after_failovers_on_both_sides_is_exact` and `test_a_primary_whose_replica_has_taken_over_is_not_closed`.
+**Test** `test_a_replica_that_vanishes_with_its_sentinel_holds_a_cutover_up`, `test_a_replaced_primary_is_not_closed_though_no_sentinel_is_asked`, `test_a_sentinel_that_is_not_heard_gives_no_consent`, `test_a_cutover_after_failovers_on_both_sides_is_exact` and `test_a_primary_whose_replica_has_taken_over_is_not_closed`.
 
 **Cost** Up to three seconds at the start under Sentinel, and for a replica that is out of reach. A shard that its cluster suspects causes a new scan. A source whose Sentinels and replicas were retired in the last hour needs `--is-primary`.

@@ -16,6 +16,10 @@ optional, so they go. `promote --consistent` then refuses until the other logs h
 No fix exists for the first. Every state before the deletes is too large, so the standby could only jump past them, and must keep its present state until the new one is whole.
 If the values that remain do not fit beside it, something that it has confirmed must go first. That is `rejoin --reseed`, which needs an operator's consent, and works on full disks.
 
+Nor does one exist for the second, if a log is stuck at its source. Let the others overwrite all their keys, on disks that hold the data once but not twice. A consistent promotion needs the old values, and confirming the writes needs the new. Holding the leading logs back only chooses the old ones, and a disaster then loses far more.
+
+Where no log is stuck, a fix may exist, and is not built. The standby would have to admit the logs that are furthest behind first, and move each oldest checkpoint up to the cut, where today a checkpoint can be taken only at a log's end.
+
 **Test** `FullStandby.*` and `tests/processes/test_full_standby.py`. `OpenBug.AFullStandbyTrimsWhatAConsistentPromotionNeedsForASourceThatWaits` is expected to fail.
 
 **Wrong guesses** Letting the logs that are behind catch up in the reserve was considered, and not built. After a cut they may be hours apart, and a

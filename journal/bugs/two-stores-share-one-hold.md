@@ -8,6 +8,8 @@
 
 **Fix** A backup has a random id. The hold is named by that, the URL and the endpoint.
 
-**Test** `TakingBackups.TwoWithOneUrlInTwoStoresHaveAHoldEach`, which failed before.
+A model that tested this fix found that 0.4.0's hold then stayed for a week, with all entries. An agent now drops it once its own is set.
+
+**Test** `CoveredWrites.TheHoldOfTheReleaseBeforeIsReplaced`, and `TakingBackups.TwoWithOneUrlInTwoStoresHaveAHoldEach`, which failed before.
 
 **Cost** After an upgrade, a backup's old hold stays until it lapses, in a week or when the disks begin to fill. Another backup may share it, so it cannot be released. Until then it counts among the eight.
