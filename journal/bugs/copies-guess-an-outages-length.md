@@ -8,6 +8,6 @@
 
 **Fix** A primary's export refuses such a key. A standby's does not, since nobody can settle an outage there. A restore gives its terms the lengths that the chain's last term has.
 
-**Test** The tester's scripts, which failed before and pass now.
+**Test** `test_no_copy_guesses_the_length_of_an_outage`.
 
 **Cost** A time before the settling cannot be exported while it has such a key.

@@ -12,4 +12,4 @@ A model that tested this fix found that 0.4.0's hold then stayed for a week, wit
 
 **Test** `CoveredWrites.TheHoldOfTheReleaseBeforeIsReplaced`, and `TakingBackups.TwoWithOneUrlInTwoStoresHaveAHoldEach`, which failed before.
 
-**Cost** After an upgrade, a backup's old hold stays until it lapses, in a week or when the disks begin to fill. Another backup may share it, so it cannot be released. Until then it counts among the eight.
+**Cost** If another backup shared that hold, it has none until its agent next runs, and may need new bases.
