@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/runtime/poll.h"
+#include "core/runtime/promise.h"
 #include "log/format/step_back.h"
 #include "log/takeover/takeover.h"
 #include "log/takeover/witnesses.h"
@@ -16,23 +17,42 @@ namespace {
 constexpr Duration kPatience = 1s;
 // For one that is only slow.
 constexpr Duration kLongestPatience = 8s;
+// For a source that is far away.
+constexpr Duration kPatienceWithSource = 3s;
+constexpr Duration kLongestProof = 300ms;
 constexpr Duration kRetryAfterFailure = 100ms;
 constexpr Duration kLookInterval = 500ms;
 constexpr Duration kAskAgainInterval = 5s;
 
 using Answers = Poll<std::string, Recalled>;
 
-// How far the question to one peer has come.
-enum class Contact : uint8_t { kNone, kOwnerAsked, kOwnerReplied };
+// The question to one peer.
+struct Contact {
+  Instant give_up;          // Signs that an answer is coming put it off.
+  Instant await_log_until;  // So long, any answer from the peer's site is such a sign.
+  bool is_located = false;
+
+  void WaitUntil(Instant time) { give_up = std::max(give_up, time); }
+};
 
 Task<Recalled> Ask(Cluster& cluster, PeerLink& link, Peer peer, Recall request, Contact& contact) {
+  const Instant began = Now();
   const Location found = co_await link.AskAtAnyAddress(std::move(peer), request.route.log);
+  contact.WaitUntil(std::min(Now() + kPatience, contact.await_log_until));
   if (found.owner.empty()) Fail(Fault::kUnavailable, "the log has no owner at the peer");
+  // On a slow link, the second connection takes as long as the first.
+  if (!std::exchange(contact.is_located, true)) contact.WaitUntil(Now() + 2 * (Now() - began));
   request.route.to = found.id;
-  contact = std::max(contact, Contact::kOwnerAsked);
-  Result<Recalled> reply = co_await Try(cluster.network().Call(found.owner, request));
-  contact = Contact::kOwnerReplied;
-  co_return std::move(*reply);
+  Gather<Recalled> call;
+  call.Add(0, cluster.network().Call(found.owner, request));
+  auto reply = co_await call.Next(Now() + kRetryAfterFailure);
+  while (!reply) {
+    co_await cluster.network().Call(found.owner, Locate{request.route.log});
+    reply = co_await call.Next(Now() + kSinkIsLate);
+    // It is alive, and would have refused at once if it could not answer.
+    if (!reply) contact.WaitUntil(Now() + kPatience);
+  }
+  co_return std::move(*reply->result);
 }
 
 // The peer's log may be between owners, and a dead owner may be silent. The caller sets the limit.
@@ -61,14 +81,10 @@ Task<Recalled> AskUnlessSilent(Cluster& cluster, PeerLink& link, Peer peer, Reca
   co_return co_await KeepAsking(cluster, link, std::move(peer), std::move(request), contact);
 }
 
-bool IsSource(const DirectoryState& state, const std::string& name) {
-  return state.settings.TakesEntries() && name == state.origin.name;
-}
-
 using Asker = std::function<Task<Recalled>(Peer, Recall, Contact&)>;
 
 Task<Answers> AskAll(Asker ask, LogId log, const DirectoryState& state, Position last,
-                     Duration patience) {
+                     Duration patience, std::optional<Instant> source_awaited_since = {}) {
   const Recall request{
       {log, state.settings.id}, state.settings.name, last, state.history.IdAt(last)};
   std::vector<Peer> peers = state.settings.peers;
@@ -77,19 +93,24 @@ Task<Answers> AskAll(Asker ask, LogId log, const DirectoryState& state, Position
     peers.push_back({state.origin.name, state.origin.addresses});
   }
   Answers answers;
-  std::vector<Contact> contacts(peers.size());
+  std::vector<Contact> contacts(peers.size(), {.give_up = Now() + patience});
   Gather<Recalled> calls;
   for (size_t i = 0; i < peers.size(); ++i) {
+    if (source_awaited_since && IsSource(state, peers[i].name)) {
+      contacts[i].WaitUntil(*source_awaited_since + kPatienceWithSource);
+      contacts[i].await_log_until = *source_awaited_since + kLongestPatience;
+    }
     answers.NoteAsked(peers[i].name);
     calls.Add(i, ask(peers[i], request, contacts[i]));
   }
-  const Instant began = Now();
-  for (Instant give_up = began + patience; give_up <= began + kLongestPatience;
-       give_up += kRetryAfterFailure) {
-    while (auto call = co_await calls.Next(give_up)) {
+  const auto deadline = [&contacts, latest = Now() + kLongestPatience] {
+    return std::min(latest, std::ranges::max(contacts, {}, &Contact::give_up).give_up);
+  };
+  while (calls.pending() > 0 && Now() < deadline()) {
+    if (auto call = co_await calls.Next(deadline())) {
       answers.Note(peers[call->tag].name, std::move(call->result));
+      contacts[call->tag].give_up = {};
     }
-    if (std::ranges::count(contacts, Contact::kOwnerAsked) == 0) break;
   }
   co_return answers;
 }
@@ -187,13 +208,17 @@ Task<> AskAgain(OpenLog& open_log, PeerLinks& links, Duration& patience) {
                                 best.cluster, best.committed)});
 }
 
-}  // namespace
+// What a source's owner knows of one peer's watermark.
+struct Memory {
+  Position confirmed = 0;
+  Position possible = 0;
+};
 
-Task<Recalled> AnswerRecall(OpenLog& open_log, Recall request, bool has_other_source) {
-  const Position last = co_await open_log.ConfirmLast();
-  const DirectoryState& state = open_log.state();
-  Recalled answer{.reign = ReignOf(open_log), .history = state.history, .last = last};
-  answer.has_other_source = has_other_source || state.sole_source != request.route.from;
+Recalled Testify(const DirectoryState& state, Position last, const Recall& request, Memory memory) {
+  Recalled answer{.reign = ReignOf(state.settings, state.history, last),
+                  .history = state.history,
+                  .last = last,
+                  .has_other_source = state.sole_source != request.route.from};
   const bool is_forgotten = state.history.At(request.last) == nullptr;
   if (request.last <= last && (is_forgotten || state.history.Has(request.last, request.term))) {
     const auto trimmed = state.trimmed_for.find(request.route.from);
@@ -202,29 +227,54 @@ Task<Recalled> AnswerRecall(OpenLog& open_log, Recall request, bool has_other_so
     const Peer* peer = state.settings.FindPeer(request.name);
     const bool is_other =
         peer != nullptr && peer->id != ClusterId{} && peer->id != request.route.from;
-    answer.confirmed =
-        std::max(answer.trimmed, is_other ? 0 : open_log.LastConfirmedBy(request.name));
+    answer.confirmed = std::max(answer.trimmed, is_other ? 0 : memory.confirmed);
+    if (peer != nullptr && !is_other && !peer->paused) answer.possible = memory.possible;
   }
+  return answer;
+}
+
+}  // namespace
+
+bool IsSource(const DirectoryState& state, const std::string& name) {
+  return state.settings.TakesEntries() && name == state.origin.name;
+}
+
+Recalled RecallFromDirectory(const DirectoryState& state, Position last, const Recall& request) {
+  return Testify(state, last, request, {StoredWatermark(state, last, request.name), last});
+}
+
+Task<Recalled> AnswerRecall(OpenLog& open_log, Recall request, bool has_other_source) {
+  // An ailing owner cannot prove that it has everything, but what it has is evidence all the same.
+  Gather<Position> proof;
+  proof.Add(0, Start(open_log.scope, open_log.ConfirmLast()).Get());
+  auto proved = co_await proof.Next(Now() + kLongestProof);
+  if (proved && proved->result.Is(Fault::kFenced)) *proved->result;
+  Recalled answer =
+      Testify(open_log.state(), open_log.entries.last(), request,
+              {open_log.LastConfirmedBy(request.name), open_log.MayHaveConfirmed(request.name)});
+  answer.has_other_source |= has_other_source;
   co_return answer;
 }
 
 Task<Recollection> AskPeersAbout(Cluster& cluster, PeerLinks& links, LogId log,
-                                 const DirectoryState& state, Position last) {
+                                 const DirectoryState& state, Position last, Instant began) {
   if (!CanBeWeighed(state, last)) co_return {};
   const auto ask = [&](const Peer& peer, const Recall& request, Contact& contact) {
     return KeepAsking(cluster, links.To(peer), peer, request, contact);
   };
-  const Answers poll = co_await AskAll(ask, log, state, last, kPatience);
+  const Answers poll = co_await AskAll(ask, log, state, last, kPatience, began);
   const auto& answers = poll.answers();
   const bool source_answers = answers.contains(state.origin.name);
   const Scales scales(state, last);
   Recollection best;
   Position certain = 0;
+  Position possible = 0;
   for (const auto& [name, answer] : answers) {
     if (IsSource(state, name)) {
       const Position known = scales.FromSource(answer, answer.confirmed);
       KeepFurthest(best, name, known);
       certain = std::max(certain, known);
+      possible = scales.FromSource(answer, answer.possible.value_or(0));
     } else if (!scales.MayRetrace() || !source_answers) {
       // The peer's word may be wrong about that, so it counts only if the source has none.
       const bool only_source = !source_answers && !answer.has_other_source;
@@ -233,6 +283,7 @@ Task<Recollection> AskPeersAbout(Cluster& cluster, PeerLinks& links, LogId log,
     }
   }
   best.certain = certain;
+  best.possible = possible;
   co_return best;
 }
 

@@ -18,7 +18,9 @@ struct Recalled {
   History history;
   Position last = 0;
   bool has_other_source = false;  // Which may have shipped the rest of a term.
-  HARBOR_FIELDS(reign, confirmed, trimmed, history, last, has_other_source);
+  // The asker may have confirmed so much to an owner that took its watermark with it.
+  Added<Position> possible;
+  HARBOR_FIELDS(reign, confirmed, trimmed, history, last, has_other_source, possible);
 };
 
 struct Recall {
@@ -32,12 +34,17 @@ struct Recall {
   HARBOR_FIELDS(route, name, last, term);
 };
 
+bool IsSource(const DirectoryState& state, const std::string& name);
+
+// For a log that ends at `last`, and whose owner has heard from no peer.
+Recalled RecallFromDirectory(const DirectoryState& state, Position last, const Recall& request);
 Task<Recalled> AnswerRecall(OpenLog& open_log, Recall request, bool has_other_source);
 
 // For a takeover. Asks the log's peers, and a standby's source. Gives up after a second on those
-// that show no sign of life, and leaves them to HeedLateWitnesses.
+// that show no sign of life, and leaves them to HeedLateWitnesses. No write waits for a standby,
+// so that gives its source longer, counted from when its node `began` such takeovers.
 Task<Recollection> AskPeersAbout(Cluster& cluster, PeerLinks& links, LogId log,
-                                 const DirectoryState& state, Position last);
+                                 const DirectoryState& state, Position last, Instant began);
 
 // Stops the log if one that was not in reach then turns out to know of more. They are asked while
 // `has_fork` on a primary, and while nothing arrives on a standby. Never ends.

@@ -14,7 +14,7 @@
 #include "log/landing/voiding.h"
 #include "log/owner/filling.h"
 #include "log/owner/lending.h"
-#include "mirror/recollection.h"
+#include "mirror/loss_notice.h"
 #include "node/busy_watch.h"
 
 namespace harbor {
@@ -35,6 +35,9 @@ constexpr Duration kPrepareWait = 1s;
 constexpr Duration kLongestFarewell = 300ms;
 // For a source to hear of the heir and connect to it, which takes three round trips.
 constexpr Duration kSourceNotice = 200ms;
+// A peer's question is held so long while a takeover makes headway, which keeps the peer waiting.
+constexpr Duration kRecallHold = 1s;
+constexpr Duration kLongestHeadway = 10s;
 
 // A large site's last nodes may join seconds after the rest, which would then hand many logs over.
 Duration SettleTime(const View& view, size_t listed) {
@@ -61,6 +64,25 @@ std::vector<NodeId> HoldersToRecover(const OpenLog& open_log) {
     std::ranges::transform(extent.holders, std::back_inserter(nodes), &Holder::node);
   }
   return nodes;
+}
+
+Task<Recollection> AskAndNoteArrears(RecallDesk& desk, Position& owed, LogId log,
+                                     const DirectoryState& state, Position last) {
+  const Recollection known = co_await desk.Ask(log, state, last);
+  owed = std::max(owed, known.possible);
+  co_return known;
+}
+
+// To the landers, and to a source that would otherwise keep its watermark until its next call.
+Task<> MakeLossesKnown(LogContext& context) {
+  Scope notices;
+  co_await VoidGrantsWhileLost(context, [&] {
+    const Settings& settings = context.cluster.settings();
+    const LogId log = context.claim.log();
+    if (Raw(log) < settings.logs && settings.TakesEntries()) {
+      notices.Spawn(GiveNoticeOfLoss(context.cluster, log));
+    }
+  });
 }
 
 bool IsStuck(const OpenLog& open_log) { return open_log.writer && open_log.writer->stuck(); }
@@ -251,7 +273,7 @@ Task<> LogHost::ClaimAndServe(LogId log, Held& held) {
   context.steps.Add("claim", Now() - start);
   consents_.PassOn(context);
   Result<> served = co_await Try(FirstOf(Serve(held), UntilClaimedAnew(context), HandOver(held),
-                                         UntilStopped(held), VoidGrantsWhileLost(context)));
+                                         UntilStopped(held), MakeLossesKnown(context)));
   // The nodes that it lacks may be those of a site that is stopping.
   if (served.Is(Fault::kUnavailable) && context.standing.Is<Standing::Establishing>()) {
     co_await RecordEnds(held);
@@ -283,13 +305,15 @@ Task<> LogHost::Serve(Held& held) {
         links_.To(peer).ProbeEarly(log);
       }
     }
+    Position owed = 0;
     const AskPeers ask_peers =
-        std::bind_front(AskPeersAbout, std::ref(cluster_), std::ref(links_), log);
+        std::bind_front(AskAndNoteArrears, std::ref(recalls_), std::ref(owed), log);
     TakenOver taken = co_await TakeOver(context, ask_peers);
     if (IsBranchLog(log)) {
       co_await FirstOf(ForkIfNew(context, *taken.directory), context.UntilClosed());
     }
     held.open = std::make_unique<Hosted>(context, std::move(taken), *this);
+    held.open->open_log.PutOffReadsUntil(owed);
   }
   consents_.Forget(log);
   retries_.erase(log);
@@ -484,6 +508,26 @@ Task<Collected> LogHost::Answer(Collect request) {
     FailNotOpen(request.stream, Fault::kCorrupt);
   }
   co_return co_await GetLander(request.stream).Answer(request).Get();
+}
+
+Task<Recalled> LogHost::Answer(Recall request) {
+  const LogId log = request.route.log;
+  const auto is_opening = [&] {
+    const auto found = held_.find(log);
+    if (found == held_.end()) return false;
+    const Held& held = found->second;
+    return !held.open && held.context && !held.context->standing.IsHeldUp() &&
+           Now() < held.since + kLongestHeadway;
+  };
+  for (const Instant give_up = Now() + kRecallHold; is_opening() && Now() < give_up;) {
+    if (auto early = recalls_.AnswerEarly(request)) co_return std::move(*early);
+    co_await changed_.WaitFor(kRecallHold / 10);
+  }
+  Hosted& open = Get(log);
+  const bool has_other_source = open.mirror.sink().HasOtherSource(request.route.from);
+  co_return co_await Start(open.open_log.scope,
+                           AnswerRecall(open.open_log, std::move(request), has_other_source))
+      .Get();
 }
 
 void LogHost::FailNotOpen(LogId log, Fault fault) const {

@@ -11,6 +11,7 @@
 #include "node/handoff_messages.h"
 #include "node/log_messages.h"
 #include "node/loss_watch.h"
+#include "node/recall_desk.h"
 #include "node/stall_watch.h"
 #include "node/status_messages.h"
 
@@ -52,6 +53,7 @@ class LogHost final : public LogRouter {
   Lander& GetLander(LogId stream);
   Task<Appended> Append(AppendPieces request);
   Task<Collected> Answer(Collect request);
+  Task<Recalled> Answer(Recall request);
   // Whether this node holds the log, and knows it to have lost committed data.
   bool HasLost(LogId log) const;
   // Whether its takeover waits for a landing stream that has.
@@ -78,6 +80,7 @@ class LogHost final : public LogRouter {
  private:
   // A log or a landing stream from before its claim until it is closed.
   struct Held {
+    const Instant since = Now();
     std::optional<LogContext> context;
     std::unique_ptr<Hosted> open;
     std::unique_ptr<Lander> lander;
@@ -118,6 +121,7 @@ class LogHost final : public LogRouter {
   const CoreOptions& options_;
   const std::shared_ptr<NodeShare> share_ = std::make_shared<NodeShare>();
   PeerLinks links_{cluster_};
+  RecallDesk recalls_{cluster_, links_};
   StreamSender sender_{cluster_, std::bind_front(&LogHost::Append, this)};
   std::map<LogId, Held> held_;
   std::map<LogId, Instant> ownerless_since_;

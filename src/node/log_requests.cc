@@ -140,11 +140,7 @@ Task<Empty> OnLossNotice(LogHost& host, LossNotice notice) {
 
 Task<Recalled> OnRecall(LogHost& host, Recall request) {
   CheckRoute(host, request.route);
-  LogHost::Hosted& open = host.Get(request.route.log);
-  const bool has_other_source = open.mirror.sink().HasOtherSource(request.route.from);
-  co_return co_await Start(open.open_log.scope,
-                           AnswerRecall(open.open_log, std::move(request), has_other_source))
-      .Get();
+  co_return co_await host.Answer(std::move(request));
 }
 
 Task<Position> OnAcceptLoss(Cluster& cluster, LogHost& host, AcceptLoss request) {

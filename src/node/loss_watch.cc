@@ -6,6 +6,7 @@
 #include "log/directory/loss.h"
 #include "log/format/history_plan.h"
 #include "log/format/past_states.h"
+#include "storage/repair/trial_read.h"
 
 namespace harbor {
 namespace {
@@ -85,8 +86,17 @@ Task<> LossWatch::WatchForLosses() {
 }
 
 Task<> LossWatch::ForgetLostPast() {
-  const std::vector<CopyId> lost = open_log_.repair->LostExtents();
-  if (lost.empty() || !open_log_.context.writable() || open_log_.context.LacksNodes()) co_return;
+  const std::vector<CopyId> failed = open_log_.repair->LostExtents();
+  if (failed.empty() || !open_log_.context.writable() || open_log_.context.LacksNodes()) co_return;
+  if (PlanWithout(open_log_.state(), failed).empty()) co_return;
+  std::vector<CopyId> lost;
+  for (const CopyId& id : failed) {
+    const std::optional<Extent> extent = open_log_.state().extents.Find(id);
+    if (extent && co_await IsBeyondRescue(open_log_.context.cluster, *extent)) lost.push_back(id);
+  }
+  // A rebuild may have replaced the copies that were tried.
+  const std::vector<CopyId> still = open_log_.repair->LostExtents();
+  std::erase_if(lost, [&still](const CopyId& id) { return std::ranges::count(still, id) == 0; });
   const Forgetting plan = PlanWithout(open_log_.state(), lost);
   if (plan.empty() || !FindSuspects().empty()) co_return;
   spdlog::error("log {} drops a part of its history that is lost", Raw(open_log_.id()));

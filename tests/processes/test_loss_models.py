@@ -5,6 +5,7 @@ import pytest
 from test_model import check
 
 BROKEN_BY = {
+    ("arrears", "shows_all_confirmed"): "NO_ARREARS MUTE_HEIR",
     ("loss_gate", "no_false_loss"): "NO_GATE ALL_HIDDEN",
     ("lost_stream", "never_reopens"): "VOID_IN_MEMORY",
     ("lost_stream", "all_closed"): "NO_VOID",
@@ -17,7 +18,7 @@ BROKEN_BY = {
 }
 
 
-@pytest.mark.parametrize("model", ["loss_gate", "lost_stream", "marks", "recovered_streams"])
+@pytest.mark.parametrize("model", sorted({model for model, _ in BROKEN_BY}))
 def test_noticing_a_loss_holds(model):
     assert "no property fails" in check(f"--model={model}")
 

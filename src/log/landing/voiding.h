@@ -8,6 +8,7 @@ namespace harbor {
 
 // For as long as the log or stream has lost data, keeps the grants that rest on it void. Never
 // ends.
-Task<> VoidGrantsWhileLost(LogContext& context);
+// Calls `on_loss` each time that this begins.
+Task<> VoidGrantsWhileLost(LogContext& context, std::function<void()> on_loss);
 
 }  // namespace harbor

@@ -4,6 +4,30 @@
 #include "log/takeover/new_term.h"
 
 namespace harbor {
+namespace {
+
+// A source that is lost or paused must not keep a standby from being read. Nor must a long backlog.
+constexpr Duration kLongestUnfed = 5s;
+constexpr Duration kLongestArrears = 1min;
+
+const PeerEvidence* FindEvidence(const DirectoryState& state, std::string_view peer) {
+  const Peer* entry = state.settings.FindPeer(peer);
+  if (entry == nullptr || !state.peer_evidence) return nullptr;
+  const auto found = state.peer_evidence->find(entry->name);
+  if (found == state.peer_evidence->end()) return nullptr;
+  const PeerEvidence& evidence = found->second;
+  return evidence.peer == entry->id ? &evidence : nullptr;
+}
+
+}  // namespace
+
+Position StoredWatermark(const DirectoryState& state, Position last, std::string_view peer) {
+  const PeerEvidence* evidence = FindEvidence(state, peer);
+  if (evidence == nullptr || evidence->era != state.settings.era) return 0;
+  const auto [stored, term] = evidence->once_confirmed;
+  // This log may have gone back since.
+  return stored <= last && state.history.Has(stored, term) ? stored : 0;
+}
 
 class OpenLog::Served final : public ServedLog {
  public:
@@ -126,15 +150,23 @@ class OpenLog::Served final : public ServedLog {
     }
   }
 
+  void PutOffWhileInArrears() const {
+    if (committed() < open_log_->owed_ && settings().TakesEntries()) {
+      Fail(Fault::kNotOwner, "the log is catching up with its source after a restart");
+    }
+  }
+
   Task<Position> ReadCaughtUp(std::shared_ptr<Job> job) {
     RequireNotOutranked();
     co_await open_log_->landed.CatchUp();
+    PutOffWhileInArrears();
     if (open_log_->context.unsure.has_keys()) PutOffWhileUnsure();
     co_return co_await open_log_->executor.Read(std::move(job));
   }
 
   Task<Position> ConfirmSureLast() {
     const Position last = co_await open_log_->ConfirmLast();
+    PutOffWhileInArrears();
     PutOffWhileUnsure();
     open_log_->context.unsure.RequireNone();
     // A seed puts the log's end at its start, long before the rows are there.
@@ -216,22 +248,31 @@ void OpenLog::WithdrawWatermark(const std::string& peer) {
 }
 
 Position OpenLog::LastConfirmedBy(std::string_view peer) const {
-  const PeerEvidence* evidence = EvidenceOf(peer);
-  const bool is_of_this_era = evidence != nullptr && evidence->era == state().settings.era;
-  const auto [stored, term] = is_of_this_era ? evidence->once_confirmed : LogPoint{};
-  // This log may have gone back since.
-  const bool stands = stored <= entries.last() && state().history.Has(stored, term);
-  return WatermarkOf(watermarks, peer)
-      .value_or(WatermarkOf(withdrawn_, peer).value_or(stands ? stored : 0));
+  const Position stored = StoredWatermark(state(), entries.last(), peer);
+  return WatermarkOf(watermarks, peer).value_or(WatermarkOf(withdrawn_, peer).value_or(stored));
+}
+
+Position OpenLog::MayHaveConfirmed(std::string_view peer) const {
+  return WatermarkOf(watermarks, peer) ? 0 : inherited_;
+}
+
+void OpenLog::PutOffReadsUntil(Position position) {
+  if (position <= entries.last() || !context.writable()) return;
+  owed_ = position;
+  scope.Spawn(EndArrearsUnlessFed());
+}
+
+Task<> OpenLog::EndArrearsUnlessFed() {
+  for (const Instant give_up = Now() + kLongestArrears; Now() < give_up;) {
+    const Position before = entries.last();
+    co_await Sleep(kLongestUnfed);
+    if (entries.last() == before) break;
+  }
+  owed_ = 0;
 }
 
 const PeerEvidence* OpenLog::EvidenceOf(std::string_view peer) const {
-  const Peer* entry = state().settings.FindPeer(peer);
-  if (entry == nullptr || !state().peer_evidence) return nullptr;
-  const auto found = state().peer_evidence->find(entry->name);
-  if (found == state().peer_evidence->end()) return nullptr;
-  const PeerEvidence& evidence = found->second;
-  return evidence.peer == entry->id ? &evidence : nullptr;
+  return FindEvidence(state(), peer);
 }
 
 const Filter* OpenLog::FilterToldBy(std::string_view peer) const {

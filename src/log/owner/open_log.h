@@ -9,6 +9,9 @@
 
 namespace harbor {
 
+// As OpenLog::LastConfirmedBy, for a log that ends at `last` and is not open yet.
+Position StoredWatermark(const DirectoryState& state, Position last, std::string_view peer);
+
 // A log that has been taken over, with all of its parts. Callers that may outlive it go through
 // Start(scope, ...), or through `served`.
 class OpenLog : public LogStore {
@@ -27,6 +30,10 @@ class OpenLog : public LogStore {
   void WithdrawWatermark(const std::string& peer);
   // The peer's watermark, or one that was withdrawn or stored, which tells it how much it has lost.
   Position LastConfirmedBy(std::string_view peer) const;
+  // The most that the peer can have confirmed to an earlier owner, until it answers this one.
+  Position MayHaveConfirmed(std::string_view peer) const;
+  // For a standby that may once have confirmed so much. It lasts only while entries arrive.
+  void PutOffReadsUntil(Position position);
   // Null unless the directory has some of the cluster that has this name now.
   const PeerEvidence* EvidenceOf(std::string_view peer) const;
   // As it last told this owner or an earlier one. Null if that is not known.
@@ -70,7 +77,10 @@ class OpenLog : public LogStore {
   class Served;
 
   Task<> BindSettings();
+  Task<> EndArrearsUnlessFed();
 
+  const Position inherited_ = entries.last();
+  Position owed_ = 0;
   Watermarks withdrawn_;
   Watermarks seed_reaches_;
   uint64_t watermarks_era_ = 0;

@@ -222,6 +222,12 @@ void Ledger::Assess(const CopyId& id, const Extent* extent) {
     // Any change in the members may be what a failed rebuild was waiting for.
     wound.failed_with = before.failed_with;
     if (wound.failed_with == members_version_) wound.retry_at = before.retry_at;
+    const bool has_worsened =
+        (wound.lost & ~before.lost).any() || (wound.away & ~before.away).any();
+    if (wound.lost.count() > cluster_.settings().code.m) {
+      if (!has_worsened || before.reads_whole == false) wound.reads_whole = before.reads_whole;
+      if (has_worsened) wound.retry_at = {};
+    }
   }
   if (extent == nullptr || (wound.lost.none() && wound.due.none() && !wound.running)) return;
   Enter(*extent, wounds_[id] = wound);
@@ -248,6 +254,7 @@ Ledger::Wound Ledger::Examine(const Extent& extent) {
       changed_.Notify();
     }
   }
+  wound.away = away;
   const BlockSet crowding = Crowding(extent, wound.due, wound.lost);
   wound.due |= crowding;
   SpareExtras(extent, away, wound);
@@ -407,14 +414,21 @@ std::vector<CopyId> Ledger::LostExtents() const {
   // Copies that are damaged in different places may still give every stripe.
   std::erase_if(lost, [this](const CopyId& id) {
     const Wound& wound = wounds_.at(id);
-    return wound.due.any() && wound.failures == 0;
+    return wound.due.any() && !wound.reads_whole.has_value();
   });
   return lost;
+}
+
+void Ledger::NoteTrialRead(const CopyId& extent, bool reads_whole) {
+  if (const auto found = wounds_.find(extent); found != wounds_.end()) {
+    found->second.reads_whole = reads_whole;
+  }
 }
 
 std::vector<CopyId> Ledger::UnreadableExtents() const {
   std::vector<CopyId> unreadable;
   for (const auto& [id, wound] : wounds_) {
+    if (wound.reads_whole.value_or(false)) continue;
     if (wound.lost.count() > cluster_.settings().code.m && catalog_.sealed().contains(id)) {
       unreadable.push_back(id);
     }

@@ -63,12 +63,13 @@ class Ledger {
   // false unless the extent is in wide().
   bool StartNarrowing(const CopyId& extent);
   void EndNarrowing();
-  // The sealed extents that lack more than m blocks, for whatever reason.
+  // The sealed extents that lack more than m blocks, for whatever reason, unless they read whole.
   std::vector<CopyId> UnreadableExtents() const;
   // Those of which too many copies are damaged, missing or on evicted nodes.
   std::vector<CopyId> SuspectExtents() const;
-  // Those of them that no rebuild is about to try.
+  // Those of them that failed a trial read, or that too few holders are left to try.
   std::vector<CopyId> LostExtents() const;
+  void NoteTrialRead(const CopyId& extent, bool reads_whole);
   // Notified when an extent is found to lack more than m blocks.
   Signal& endangered() { return endangered_; }
 
@@ -109,10 +110,12 @@ class Ledger {
     BlockSet lost;
     BlockSet due;
     BlockSet given_up;
+    BlockSet away;    // Lost, since their nodes are.
     BlockSet spared;  // Lost, but left out of `lost` for the extra holders.
     uint64_t stripes = 0;
     uint64_t length = 0;
     std::optional<Instant> due_since;
+    std::optional<bool> reads_whole;  // At its last trial. A success counts until more is lost.
     size_t failures = 0;
     uint64_t failed_with = 0;  // A version of the members.
     Instant retry_at{};

@@ -33,6 +33,21 @@ size_t MostInOneDomain(RepairRig& rig) {
   return most;
 }
 
+TEST(Margin, AnExtentThatHasNoRoomToBeRebuiltIsLostOnlyIfItDoesNotDecode) {
+  for (const bool decodes : {true, false}) {
+    RepairRig rig({1, 2}, 3);
+    const Extent extent = rig.Seal(rig.WriteTable(100'000));
+    for (size_t index = 0; index < 3; ++index) {
+      rig.FlipBit(extent, index, decodes ? 100 + 30'000 * index : 100);
+      rig.HolderOf(extent, index).member.fullness = Fullness::kFull;
+      rig.Mark(rig.HolderOf(extent, index), /*up=*/true);
+    }
+    EXPECT_EQ(rig.world.Run(rig.repair->Scrub()).copies_unrepaired, 3);
+    EXPECT_EQ(rig.repair->LostExtents().empty(), decodes);
+    EXPECT_EQ(rig.repair->UnreadableExtents().empty(), decodes);
+  }
+}
+
 TEST(Margin, ADeadDiskUnderARunningNodeCountsAsLostAndIsRebuiltAfterTheDelay) {
   for (const bool still_lists : {false, true}) {
     RepairRig rig(kWide, 16, {.delay = 2min});

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "cluster/members/placement.h"
+#include "storage/repair/trial_read.h"
 
 namespace harbor {
 namespace {
@@ -73,7 +74,7 @@ Task<> Rebuilder::Dispatch() {
     const size_t lost = job->lost.count();
     Plan plan = Place(std::move(*job));
     if (plan.drafts.empty()) {
-      ledger_.EndJob(plan.request.extent.id, false);
+      scope_.Spawn(EndFailedJob(plan.request.extent.id));
       co_await Sleep(1ms);
       continue;
     }
@@ -182,7 +183,18 @@ Task<> Rebuilder::Run(Plan plan, Counted slot) {
     }
   }
   if (!result.ok() && catalog_.sealed().contains(extent)) Complain(result.error());
-  ledger_.EndJob(extent, result.ok());
+  if (!result.ok()) co_return co_await EndFailedJob(extent);
+  ledger_.EndJob(extent, true);
+}
+
+// The rebuild may only have lacked a place for its copies.
+Task<> Rebuilder::EndFailedJob(CopyId id) {
+  const std::optional<Extent> extent = catalog_.sealed().Find(id);
+  if (extent && ledger_.LostBlocks(id) > cluster_.settings().code.m) {
+    const Mutex::Guard turn = co_await trying_.Lock();
+    ledger_.NoteTrialRead(id, co_await ReadsWhole(cluster_, *extent));
+  }
+  ledger_.EndJob(id, false);
 }
 
 // Returns once every new copy is whole and synced.

@@ -27,6 +27,7 @@ class Rebuilder {
   NodeId ChooseWorker(const Plan& plan, std::span<const uint64_t> reads) const;
   Task<> Run(Plan plan, Counted slot);
   Task<> Rebuild(const Plan& plan, Counted slot);
+  Task<> EndFailedJob(CopyId id);
   void RequireUp(NodeId node, Incarnation incarnation) const;
   void Complain(const Error& error);
 
@@ -38,6 +39,7 @@ class Rebuilder {
   std::map<NodeId, uint64_t> last_turn_;  // As a target.
   uint64_t turns_ = 0;
   size_t building_ = 0;
+  Mutex trying_;  // A trial read may hold a whole extent in memory.
   Signal commit_now_;
   Instant quiet_until_{};
   Scope scope_;

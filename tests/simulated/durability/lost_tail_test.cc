@@ -163,6 +163,93 @@ TEST(LostTail, APeerIsHeardThoughItsAnswerIsSlow) {
   ExpectToWait(scenario, scenario.primary(), fmt::format("knows that {} was committed", last));
 }
 
+void Restart(Site& site) {
+  for (Node& node : site.nodes()) {
+    node.machine.LosePower();
+  }
+  site.BootStopped();
+}
+
+// Reads as early and as often as it can. Yields whether any read was answered.
+bool ExpectNoReadBelow(Scenario& scenario, Site& site, Position confirmed) {
+  bool answered = false;
+  for (const Instant end = Now() + 20s; Now() < end && !answered; scenario.RunFor(2ms)) {
+    Node* owner = site.Owner(kLog);
+    if (owner == nullptr) continue;
+    auto last = scenario.Attempt(scenario.Begin(site, *owner, Scenario::Request::kReadAll).Get());
+    answered = last.ok();
+    if (answered) EXPECT_GE(*last, confirmed);
+  }
+  return answered;
+}
+
+TEST(LostTail, APeerIsHeardThoughItStartsAtTheSameTime) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    Scenario scenario(QuietPair(), seed);
+    const Position last = LoseMirroredEntries(scenario, scenario.primary());
+    Restart(scenario.dr());
+    EXPECT_FALSE(ExpectNoReadBelow(scenario, scenario.primary(), last));
+    ExpectToWait(scenario, scenario.primary(), fmt::format("knows that {} was committed", last));
+  }
+}
+
+TEST(LostTail, AStandbyCatchesUpBeforeItIsReadIfItsSourceForgotTheWatermark) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    Scenario scenario(QuietPair(), seed);
+    const Position last = LoseMirroredEntries(scenario, scenario.dr());
+    scenario.monitor().ExcuseWatermarks(true);
+    scenario.dr().ledger(kLog).AllowGoingBack();
+    Restart(scenario.primary());
+    EXPECT_TRUE(ExpectNoReadBelow(scenario, scenario.dr(), last));
+  }
+}
+
+TEST(LostTail, AStandbyIsReadThoughItsSourceIsLostBeforeItHasCaughtUp) {
+  Scenario scenario(QuietPair());
+  const Position confirmed = scenario.Write();
+  scenario.AwaitWatermark(confirmed);
+  scenario.intercept = [](const Scenario::Message& message) {
+    const bool asks = message.method == Recall::kMethod || message.method == Locate::kMethod;
+    return Scenario::Fate{.lost = CrossesLink(message) && !asks};
+  };
+  scenario.Write();
+  Restart(scenario.primary());
+  Restart(scenario.dr());
+  scenario.Owner(scenario.dr());
+  scenario.world().fabric().Cut("primary", "dr");
+  EXPECT_TRUE(ExpectNoReadBelow(scenario, scenario.dr(), confirmed));
+}
+
+TEST(LostTail, ASourceIsHeardOverASlowLink) {
+  Scenario scenario(QuietPair());
+  const Position last = LoseMirroredEntries(scenario, scenario.dr());
+  scenario.intercept = [](const Scenario::Message& message) {
+    return Scenario::Fate{.delay = CrossesLink(message) ? 1200ms : 0ms};
+  };
+  EXPECT_FALSE(ExpectNoReadBelow(scenario, scenario.dr(), last));
+}
+
+TEST(LostTail, APrimaryGivesAnAilingStandbyOnlyASecond) {
+  for (const bool is_cut_off : {false, true}) {
+    Scenario scenario(QuietPair());
+    scenario.AwaitWatermark(scenario.Write());
+    const Node& owner = scenario.Owner(scenario.dr());
+    scenario.dr().etcd().down = !is_cut_off;
+    for (Node& node : scenario.dr().nodes()) {
+      if (!is_cut_off && &node != &owner) node.machine.LosePower();
+    }
+    std::optional<Instant> asked_at;
+    scenario.intercept = [&](const Scenario::Message& message) {
+      const bool reaches_owner = message.from.site == "primary" && message.to.name == owner.name();
+      if (reaches_owner && message.method == Recall::kMethod && !asked_at) asked_at = Now();
+      return Scenario::Fate{.lost = is_cut_off && reaches_owner};
+    };
+    Restart(scenario.primary());
+    scenario.Owner(scenario.primary());
+    EXPECT_LT(Now() - asked_at.value(), 1500ms) << is_cut_off;
+  }
+}
+
 class PeersRemember : public testing::TestWithParam<const char*> {};
 INSTANTIATE_TEST_SUITE_P(Sites, PeersRemember, testing::Values("primary", "dr"));
 

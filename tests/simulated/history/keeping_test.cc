@@ -2,6 +2,7 @@
 
 #include "core/runtime/promise.h"
 #include "log/format/past_states.h"
+#include "storage/repair/messages.h"
 #include "testkit/simulator/lost_extents.h"
 #include "testkit/simulator/past_fixture.h"
 
@@ -212,6 +213,41 @@ TEST(KeepingHistory, LostEntriesOfItsOwnCostOnlyTheRestOfTheirStretch) {
   EXPECT_TRUE(run.Read(run.dr(), marks[2]).Is(Fault::kNotFound));
   EXPECT_TRUE(run.Remembers(run.dr(), {marks[0], marks[6], marks[7]}));
   EXPECT_GE(run.Status(run.dr()).past.since, lost);
+}
+
+TEST(KeepingHistory, ItOutlastsReadErrorsOnAllDisksDuringAScrub) {
+  for (const Duration length : {2s, 4s}) {
+    Plan plan = WithFewHeartbeats();
+    plan.sites[0].nodes = 3;
+    Pasts run(plan);
+    Site& site = run.primary();
+    Pasts::Keep(site, 24h);
+    std::vector<Mark> marks;
+    for (int i = 0; i < 6; ++i) {
+      marks.push_back(run.Change(site));
+      run.TrimAll(site);
+    }
+    const auto fail_reads = [&site](bool fails) {
+      for (Node& node : site.nodes()) {
+        node.machine.drive().dead = fails;
+      }
+    };
+    const std::set<CopyId> past = PastOnlyExtents(StateOf(run, site));
+    fail_reads(true);
+    Scope scope;
+    const auto scrub = Start(scope, site.CallOwner(Pasts::kLog, ScrubLog{Pasts::kLog}));
+    run.RunFor(length);
+    // The present is mended first.
+    run.intercept = [&past](const Scenario::Message& message) {
+      const bool mends_past = message.method == RebuildCopies::kMethod &&
+                              message.reply == nullptr &&
+                              past.contains(Unpack<RebuildCopies>(message.request).extent.id);
+      return Scenario::Fate{.delay = mends_past ? 5s : 0s};
+    };
+    fail_reads(false);
+    run.RunFor(1min);
+    EXPECT_TRUE(run.Remembers(site, marks));
+  }
 }
 
 TEST(KeepingHistory, AnAcceptedLossOfTheNewestTableLeavesAllOfIt) {

@@ -4,6 +4,7 @@
 
 #include "cluster/members/landing_streams.h"
 #include "log/commit/collection.h"
+#include "mirror/loss_notice.h"
 #include "storage/blocks/messages.h"
 #include "testkit/simulator/operator.h"
 #include "testkit/simulator/scenario.h"
@@ -133,12 +134,26 @@ TEST_F(Confirmation, NoneComesForALogThatHasLostItsEnd) {
   ExpectNoConfirmations();
 }
 
-TEST_F(Confirmation, NoneIsShownOnceTheLossIsAccepted) {
+TEST_F(Confirmation, NoneIsShownOnceTheLossIsFound) {
   // As for a source whose next call is not yet due.
   scenario_.intercept = [](const Message& message) {
     return Fate{.lost = CrossesLink(message) && message.from.site == "primary"};
   };
+  LoseEndOf(kLog);
+  scenario_.RunFor(1s);
+  EXPECT_EQ(scenario_.Watermark(), std::nullopt);
+}
+
+TEST_F(Confirmation, NoneIsShownOnceTheLossIsAccepted) {
+  // The same, but the first notice is lost too.
+  bool is_cut = true;
+  scenario_.intercept = [&is_cut](const Message& message) {
+    const bool is_missed = is_cut && message.method == LossNotice::kMethod;
+    return Fate{.lost = is_missed || (CrossesLink(message) && message.from.site == "primary")};
+  };
   const LogStatus lost = LoseEndOf(kLog);
+  scenario_.RunFor(1s);
+  is_cut = false;
   ASSERT_NE(scenario_.Watermark(), std::nullopt);
   scenario_.monitor().ExcuseWatermarks(true);
   dr_.ledger(kLog).AllowGoingBack();
