@@ -19,7 +19,7 @@ constexpr Duration kPatience = 1s;
 constexpr Duration kLongestPatience = 8s;
 // For a source that is far away.
 constexpr Duration kPatienceWithSource = 3s;
-constexpr Duration kLongestProof = 300ms;
+constexpr Duration kLongestProof = 700ms;
 constexpr Duration kRetryAfterFailure = 100ms;
 constexpr Duration kLookInterval = 500ms;
 constexpr Duration kAskAgainInterval = 5s;

@@ -10,7 +10,7 @@ constexpr Code kWide{10, 4};
 
 // A rig counts its serials from 1, as every cluster of 0.1.0 did.
 TEST(OpenBug, AnotherClustersFileOfTheFirstReleaseIsRead) {
-  constexpr size_t kBytes = 1000;
+  constexpr size_t kBytes = 100'000;
   Bytes stray;
   {
     StoreRig other({1, 2}, 3, /*seed=*/2);
@@ -19,7 +19,7 @@ TEST(OpenBug, AnotherClustersFileOfTheFirstReleaseIsRead) {
   StoreRig rig({1, 2}, 3);
   const Extent extent = rig.WriteTable(kBytes).extent();
   const auto read = [&] {
-    return rig.world.Run(Try(ReadTableExtent(rig.cluster, extent, 0, kBytes, Priority::kRead, {})));
+    return rig.world.Run(Try(ReadTableExtent(rig.cluster, extent, 0, 100, Priority::kRead, {})));
   };
   const Bytes own = *read();
   rig.Overwrite(extent, 0, stray);
