@@ -19,6 +19,13 @@ A node that loses power may not have saved its last second of etcd's changes, or
 A peer that remembers more does stop the log. So does the first node that returns with the true directory, or with more of a restored etcd, before repair deletes anything there.
 After `recover`, so does [one with only later blocks](repair-deletes-later-blocks-that-recover-missed.md).
 
+**Tried again.** A peer that was starting at the same time [is now heard](peer-that-starts-too-is-not-heard.md), and a standby that went back [catches up before it is read](source-forgets-a-watermark-when-its-log-moves.md). `test_snapshots.py` puts every disk of a site back beside its peer.
+
+No rule can do more if no peer answers. Take the moment of the snapshot, and let the power fail then, with the same nodes staying off. Every byte on the running machines is the same, and so is every answer.
+If at most m nodes are off, that site must come back by itself, and its primary must not wait for DR. Waiting for nodes that the file lists but that never joined fails in the same way.
+
+One witness is left unused: a peer that was added after the snapshot, which the old settings do not name. It does call its source. But then a peer that an operator has removed could stop the primary by a claim, so that was not built.
+
 **Test** `test_etcd_and_a_disk_rolled_back_together_give_no_nil_while_the_others_are_off` is expected to fail. It removes the seal, as a stand-in for a disk's snapshot. `test_etcd_seal.py` has the same steps with copied files, and passes.
 
 **Cost** A wrong answer until then, and two histories that cannot be merged. Start every node, and run `harbor recover --force` with the current file, after restoring anything.

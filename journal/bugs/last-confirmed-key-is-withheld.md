@@ -9,6 +9,9 @@
 **Fix** On a standby that keeps whole copies, an append succeeds only once m+1 holders have answered the note of its commit. If too few do, it fails as any commit may, and is repeated in the spare extent.
 Holders keep the note in memory, so a last node that has also restarted still withholds the stripe until another starts.
 
+**Tried** for that node: committing an empty stripe in place of the note, at the price of a second round of syncs. It changed nothing, and was taken out.
+A lone node that has restarted never gets as far as that stripe. It cannot rule out that its own disk forgot a later one, so [the whole log waits](3x-log-waits-after-a-power-cut.md). `OpenBug.TheLastNodeOfAStandbyServesNothingAfterARestart` shows that.
+
 **Test** `ReadsOnly.TheLastNodeShowsAllThatABusyStreamConfirmed`, and `TELL_LATE` in `testkit/model/takeover.pml`.
 
 **Wrong guesses** That one write just before the deaths would show it. After a lull, the holders were told at once.

@@ -8,7 +8,11 @@
 
 **Fix** The log stores the position before a handover, and when shipping has begun to fail. It serves only as a witness: no wait or trim rests on it. A lower answer from the peer lowers it before anything more is shipped.
 An owner that crashes before it has noticed the peer's silence still takes the last watermark with it. Storing it at intervals would cost every idle log a commit, and only narrow that gap.
+So an owner that has no watermark says where its log ended when it took over, since the peer can have confirmed no more. A standby whose holders have all restarted is not read until it has that much.
+That wait ends once no entry has come for 5 s, since a lost source must not block reads, or after a minute. It needs no level, and does not hold up a promotion.
 
-**Test** `LostTail.ASourceRemembersWhatWasConfirmedWhenItsLogMoves`.
+Seed 7107913 of 0.4.0 was this bug: most of a relay's disks went back, and its source's log was handed off a second later.
 
-**Cost** It needs level 3. One edit of the directory for each peer at a handover, before the writes pause.
+**Test** `LostTail.ASourceRemembersWhatWasConfirmedWhenItsLogMoves`, `LostTail.AStandbyCatchesUpBeforeItIsReadIfItsSourceForgotTheWatermark`, and `testkit/model/arrears.pml`.
+
+**Cost** It needs level 3. One edit of the directory for each peer at a handover, before the writes pause. After both sites restart, a standby with a backlog is unreadable for up to a minute.

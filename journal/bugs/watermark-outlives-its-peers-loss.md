@@ -9,7 +9,9 @@
 **Fix** `HARBOR.WAIT` needs a receipt that arrives after the call, and has an entry committed if none is due. A standby tells every site in reach before it accepts a loss or goes back for a consistent promotion, and they withdraw the watermark.
 A source that is cut off still shows what it last heard. It can learn nothing else, and no wait succeeds by that.
 
-**Test** `WaitTest.NoWaitRestsOnAReceiptFromBeforeItsCall`, `Confirmation.NoneIsShownOnceTheLossIsAccepted` and `IdleRelay.*`.
+A model then found that a plain `WAIT` gets a new receipt for only one log, so it went on counting such a peer for seconds. The notice is now also given when the loss is found. A `WAIT` can still succeed in the 200 ms or so before that arrives.
+
+**Test** `Confirmation.NoneIsShownOnceTheLossIsFound`, `WaitTest.NoWaitRestsOnAReceiptFromBeforeItsCall`, `Confirmation.NoneIsShownOnceTheLossIsAccepted` and `IdleRelay.*`.
 
 **Wrong guess** That an entry could always be had. A model that attacked the fix saw waits take 5 s on a primary below full width. The shipper now probes if none comes: see `ConfirmingUser.AWaitGetsItsReceiptEvenIfThePrimaryCannotCommit`.
 

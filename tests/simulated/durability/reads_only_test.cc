@@ -1,5 +1,6 @@
 // What a takeover below full width shows of a stripe that too few holders have.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/members/landing_streams.h"
@@ -584,6 +585,39 @@ TEST(ReadsOnly, TheLastNodeShowsAllThatABusyStreamConfirmed) {
     withheld += TriesThatWithholdAConfirmedWrite(pause);
   }
   EXPECT_EQ(withheld, 0);
+}
+
+// Two of three nodes die with the primary. Yields whether the last confirmed write can be read,
+// once the third has run on for so long and restarted.
+bool LastNodeShowsItAfterARestart(Duration runs_on) {
+  Scenario scenario(NarrowStandby({1, 2}, /*landing=*/true));
+  Site& dr = scenario.dr();
+  scenario.AwaitWatermark(scenario.Write());
+  scenario.RunFor(3s);
+  const Position confirmed = scenario.Write();
+  scenario.AwaitWatermark(confirmed);
+  const std::set<const Node*> dying{&scenario.Owner(dr), &dr.node(dr.view().OwnerOf(kStream).node)};
+  Node& last = *std::ranges::find_if(dr.nodes(), [&](Node& one) { return !dying.contains(&one); });
+  for (Site& site : scenario.sites()) {
+    for (Node& node : site.nodes()) {
+      if (&node != &last) node.machine.LosePower();
+    }
+  }
+  scenario.RunFor(runs_on);
+  last.machine.LosePower();
+  dr.Boot(last);
+  scenario.RunFor(90s);
+  const ReadLogEntries request{.log = kLog, .from = confirmed, .sure_only = true};
+  return scenario.Attempt(dr.CallOwner(kLog, request)).ok();
+}
+
+TEST(ReadsOnly, TheLastNodeShowsAllThatWasConfirmedThoughItRestartsAfterItsTakeover) {
+  EXPECT_TRUE(LastNodeShowsItAfterARestart(60s));
+}
+
+TEST(OpenBug, TheLastNodeOfAStandbyServesNothingAfterARestart) {
+  const bool is_shown = LastNodeShowsItAfterARestart(0s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_shown), "is_shown");
 }
 
 TEST(ReadsOnly, APrimaryShipsItsBacklogOnceItsPeerIsBack) {

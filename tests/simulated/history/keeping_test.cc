@@ -2,7 +2,7 @@
 
 #include "core/runtime/promise.h"
 #include "log/format/past_states.h"
-#include "storage/repair/messages.h"
+#include "storage/blocks/copy_files.h"
 #include "testkit/simulator/lost_extents.h"
 #include "testkit/simulator/past_fixture.h"
 
@@ -215,39 +215,31 @@ TEST(KeepingHistory, LostEntriesOfItsOwnCostOnlyTheRestOfTheirStretch) {
   EXPECT_GE(run.Status(run.dr()).past.since, lost);
 }
 
-TEST(KeepingHistory, ItOutlastsReadErrorsOnAllDisksDuringAScrub) {
-  for (const Duration length : {2s, 4s}) {
-    Plan plan = WithFewHeartbeats();
-    plan.sites[0].nodes = 3;
-    Pasts run(plan);
-    Site& site = run.primary();
-    Pasts::Keep(site, 24h);
-    std::vector<Mark> marks;
-    for (int i = 0; i < 6; ++i) {
-      marks.push_back(run.Change(site));
-      run.TrimAll(site);
+TEST(KeepingHistory, ItOutlastsReadErrorsOnItsLastGoodDisk) {
+  Plan plan = WithFewHeartbeats();
+  plan.sites[1].code = {1, 2};
+  plan.sites[1].nodes = 6;
+  Pasts run(plan);
+  const std::vector<Mark> marks = run.ChangeOften(8, 40s);
+  const Position position = run.Moment(run.dr(), {marks[2].date_ms})->points[0].position;
+  const DirectoryState state = StateOf(run, run.dr());
+  const Extent extent = state.extents.at(FindPastSegment(state, position)->extent);
+  sim::Drive* last_good = nullptr;
+  for (const Holder& holder : extent.holders) {
+    Node& node = run.dr().node(holder.node);
+    if (last_good == nullptr && &node != &run.Owner(run.dr())) {
+      last_good = &node.machine.drive();
+    } else {
+      node.machine.drive().FlipBit(PathOf(holder.copy), extent.length - 1);
     }
-    const auto fail_reads = [&site](bool fails) {
-      for (Node& node : site.nodes()) {
-        node.machine.drive().dead = fails;
-      }
-    };
-    const std::set<CopyId> past = PastOnlyExtents(StateOf(run, site));
-    fail_reads(true);
-    Scope scope;
-    const auto scrub = Start(scope, site.CallOwner(Pasts::kLog, ScrubLog{Pasts::kLog}));
-    run.RunFor(length);
-    // The present is mended first.
-    run.intercept = [&past](const Scenario::Message& message) {
-      const bool mends_past = message.method == RebuildCopies::kMethod &&
-                              message.reply == nullptr &&
-                              past.contains(Unpack<RebuildCopies>(message.request).extent.id);
-      return Scenario::Fate{.delay = mends_past ? 5s : 0s};
-    };
-    fail_reads(false);
-    run.RunFor(1min);
-    EXPECT_TRUE(run.Remembers(site, marks));
   }
+  last_good->dead = true;
+  Scope scope;
+  const auto scrub = Start(scope, run.dr().CallOwner(Pasts::kLog, ScrubLog{Pasts::kLog}));
+  run.RunFor(10s);
+  last_good->dead = false;
+  run.RunFor(1min);
+  EXPECT_TRUE(run.Remembers(run.dr(), marks));
 }
 
 TEST(KeepingHistory, AnAcceptedLossOfTheNewestTableLeavesAllOfIt) {
