@@ -19,7 +19,7 @@ A node that loses power may not have saved its last second of etcd's changes, or
 A peer that remembers more does stop the log. So does the first node that returns with the true directory, or with more of a restored etcd, before repair deletes anything there.
 After `recover`, so does [one with only later blocks](repair-deletes-later-blocks-that-recover-missed.md).
 
-**Tried again.** A peer that was starting at the same time [is now heard](peer-that-starts-too-is-not-heard.md), and a standby that went back [catches up before it is read](source-forgets-a-watermark-when-its-log-moves.md). `test_snapshots.py` puts every disk of a site back beside its peer.
+**Tried again.** A peer that was starting at the same time [is now heard](peer-that-starts-too-is-not-heard.md), and a standby that went back [catches up before it is read](source-forgets-a-watermark-when-its-log-moves.md). On real processes, each site of a pair was put back whole beside its running peer, and gave no nil. With 0.4.0, a standby whose primary had restarted gave one.
 
 No rule can do more if no peer answers. Take the moment of the snapshot, and let the power fail then, with the same nodes staying off. Every byte on the running machines is the same, and so is every answer.
 If at most m nodes are off, that site must come back by itself, and its primary must not wait for DR. Waiting for nodes that the file lists but that never joined fails in the same way.
