@@ -14,7 +14,7 @@ It also found that notes go stale while the other site leads. They now have the 
 
 A run with no folder at all, as on another machine, still passed for a first one. From level 3, etcd names the notes of each import that has not succeeded, and a run that lacks them asks for them.
 
-A later tester loaded two files in turn into one server. The second took the first's notes, and `--replace` deleted the first's keys. The import now asks if finished notes share only their address with a source that has none of their keys.
+A later tester loaded two files in turn into one server. The second took the first's notes, and `--replace` deleted the first's keys. The import now asks if notes share only their address with a source that has none of their keys.
 
 **Test** `test_import_notes.py`, which has notes that 0.4.0 wrote, and `test_import_failovers.py`.
 

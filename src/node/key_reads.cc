@@ -53,6 +53,7 @@ void ForEachKey(Transaction& data, std::span<const Bytes> keys,
 }
 
 PartPage PartsOf(Transaction& data, const ReadKeyParts& request) {
+  const UnfinishedKeysShown shown;  // Their deadlines tell the caller.
   PartPage page{.next = request.cursor};
   size_t bytes = 0;
   ForEachKey(data, request.keys, [&](const Bytes& key) {

@@ -214,7 +214,7 @@ def test_an_import_that_halts_in_its_pause_keeps_no_source_closed(target, server
         target.launch(relay.address, "--cutover", "--pause", "8s")
         wait_until(lambda: "has been reopened" in target.log.read_text(), "the reopening")
         assert not is_closed(source)
-        call(source, "CLIENT", "UNPAUSE")
+        assert b"client|unpause" in call(source, "INFO", "all")
         call(source, "SET", "payment", 1)
         if fate == signal.SIGSTOP:
             target.end(signal.SIGCONT)

@@ -146,10 +146,12 @@ def test_an_unfinished_import_does_not_go_on_without_its_notes(target, servers, 
     target.run(source)
 
 
-def test_a_second_source_at_one_address_is_not_taken_for_the_first(target, servers, tmp_path):
+@pytest.mark.parametrize("first", [Target.run, abandon_import])
+def test_a_second_source_at_one_address_is_not_taken_for_the_first(target, servers, tmp_path,
+                                                                   first):
     source = servers.start("redis")
     call(source, "SET", "user", 1)
-    target.run(source)
+    first(target, source)
     servers.restart(source)
     call(source, "FLUSHALL")
     call(source, "SET", "order", 1)

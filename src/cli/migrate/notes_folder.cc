@@ -107,9 +107,9 @@ void RequireNoneUnfinished(const fs::path& own, Source& source, Target& target) 
 
 // One scratch server or tunnel may serve several sources in turn.
 void RequireNotAnotherAtItsAddress(const Folder& folder, Source& source, Target& target) {
-  const auto [noted, has_finished] = Notes::Peek(folder.path);
+  const Lineage noted = Notes::Peek(folder.path).lineage;
   const Lineage ids = source.lineage();
-  if (!has_finished || ids.SharesAnIdWith(noted) || ids.ForkedFrom(noted)) return;
+  if (ids.SharesAnIdWith(noted) || ids.ForkedFrom(noted)) return;
   if (source.CountKeys().total() == 0 || IsEmpty(target) || FindSharedKey(source, target)) return;
   Fail(Fault::kRefused,
        "an earlier import read another server at this address, and this one has none of its keys. "

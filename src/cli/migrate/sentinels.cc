@@ -21,8 +21,9 @@ std::map<Bytes, Bytes> PairsOf(const load::Reply& reply) {
 
 // A Sentinel names its connections, subscribes and publishes, and is of use only with a replica.
 bool HasTracesOfSentinel(const ServerInfo& info) {
-  return info.Number("repl_backlog_active") == 1 && info.CallsOf("client|setname") > 0 &&
-         info.CallsOf("subscribe") > 0 && info.CallsOf("publish") > 0;
+  return info.Number("repl_backlog_active") == 1 && info.CallsOf("psync") > 0 &&
+         info.CallsOf("client|setname") > 0 && info.CallsOf("subscribe") > 0 &&
+         info.CallsOf("publish") > 0;
 }
 
 bool SeemsAbandoned(const ServerInfo& info) {

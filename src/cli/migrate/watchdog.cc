@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <spawn.h>
+#include <spdlog/spdlog.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -96,6 +97,7 @@ void Watchdog::Send(BytesView bytes) const {
 void RunWatchdog(const std::function<load::Credentials(std::string password)>& credentials_for) {
   // A service manager sends this to both processes, and then kills the import alone.
   std::signal(SIGTERM, SIG_IGN);
+  std::signal(SIGPIPE, SIG_IGN);
   const auto [password, wait_ms, count] = Unpack<Terms>(Receive());
   std::vector<Reopening> reopenings(count);
   std::ranges::generate(reopenings, [] { return Unpack<Reopening>(Receive()); });
@@ -109,10 +111,11 @@ void RunWatchdog(const std::function<load::Credentials(std::string password)>& c
     load::Client client(credentials);
     try {
       Insist(client, reopening.first, reopening.second);
-      fmt::print(stderr, "The import did not finish its cutover, so {} has been reopened.\n",
-                 reopening.first);
+      client.Call(reopening.first, {"CLIENT", "UNPAUSE"}, kSourcePatience);
+      spdlog::warn("the import did not finish its cutover, so {} has been reopened",
+                   reopening.first);
     } catch (const Error& error) {
-      fmt::print(stderr, "A server of the source may still refuse writes: {}\n", error.what());
+      spdlog::warn("a server of the source may still refuse writes: {}", error.what());
     }
   };
   std::vector<std::jthread> threads;

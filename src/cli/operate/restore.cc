@@ -8,6 +8,7 @@
 #include "cli/operate/key_source.h"
 #include "core/base/slots.h"
 #include "log/format/held_keys.h"
+#include "log/state/unfinished.h"
 
 namespace harbor {
 namespace {
@@ -56,7 +57,7 @@ Task<KeyStates> StatesOf(Site& site, LogId log, std::span<const Bytes> keys) {
 
 std::optional<Step> StepFor(const KeyState& then, const KeyState& now, const LogTime& time) {
   const bool exists = now.digest.type != KeyType::kNone;
-  if (then == now) return std::nullopt;
+  if (then == now || then.deadline == kUnfinished) return std::nullopt;
   if (time.Judge(then.deadline) == LogTime::Fate::kExpired) {
     return exists ? std::optional(Step::kExpire) : std::nullopt;
   }
@@ -69,6 +70,9 @@ Task<Steps> CompareSome(Work& work, LogId log, std::span<const Bytes> keys) {
     return side == 0 ? StatesOf(work.source, work.branch.LogFor(log), keys)
                      : StatesOf(work.primary, log, keys);
   });
+  for (size_t i = 0; i < keys.size(); ++i) {
+    if (read[0]->states[i].deadline == kUnfinished) work.restored.without_past.push_back(keys[i]);
+  }
   LogTime time(read[1]->now_ms);
   time.gaps = read[1]->gaps;
   Steps steps(keys.size());

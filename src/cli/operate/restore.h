@@ -51,6 +51,8 @@ struct Restored {
   uint64_t written = 0;
   std::vector<Bytes> skipped;  // They changed after the plan.
   std::vector<Bytes> torn;     // Large collections that changed between two of their parts.
+  // Left alone, since another restore had only partly written them at that time.
+  std::vector<Bytes> without_past;
 };
 
 // `source` has the history, and may be `primary` itself. Throws as FindPastMoment does. After any

@@ -7,6 +7,7 @@
 #include "cli/verbs/verb.h"
 #include "front/rdb/file_writer.h"
 #include "front/status/words.h"
+#include "log/state/unfinished.h"
 #include "node/branch_shedding.h"
 
 namespace harbor {
@@ -112,6 +113,10 @@ class ExportVerb : public Verb {
         co_await key_ended_.Wait();
       }
       for (const HeldPart& held : page) {
+        if (held.deadline == kUnfinished) {
+          Fail(Fault::kRefused, "the key {:?} was only partly restored at that time",
+               held.part.key);
+        }
         // Redis would drop the key on that guess.
         const bool has_passed =
             held.part.expires_ms != 0 && held.part.expires_ms <= branch.moment_ms;

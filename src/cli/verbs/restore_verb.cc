@@ -70,7 +70,9 @@ class RestoreVerb : public Verb {
     ShowResult(*restored, order.only_plans);
     if (!yes_ && !dry_run_)
       Fail(Fault::kInvalid, "no key was changed; confirm the plan with --yes");
-    return restored->skipped.empty() && restored->torn.empty() ? kExitSuccess : kExitFailure;
+    return restored->skipped.empty() && restored->torn.empty() && restored->without_past.empty()
+               ? kExitSuccess
+               : kExitFailure;
   }
 
  private:
@@ -140,12 +142,16 @@ class RestoreVerb : public Verb {
       report_.update({{"dry_run", only_planned},
                       {"restored", restored.written},
                       {"skipped", KeysToJson(restored.skipped)},
-                      {"partly_written", KeysToJson(restored.torn)}});
+                      {"partly_written", KeysToJson(restored.torn)},
+                      {"without_past", KeysToJson(restored.without_past)}});
       return fmt::print("{}\n", report_.dump());
     }
     if (only_planned) return;
     for (const Bytes& key : restored.skipped) {
       fmt::print("Skipped {}, which changed meanwhile.\n", KeysText({&key, 1}));
+    }
+    for (const Bytes& key : restored.without_past) {
+      fmt::print("Skipped {}, which was only partly restored at that time.\n", KeysText({&key, 1}));
     }
     for (const Bytes& key : restored.torn) {
       fmt::print(
@@ -153,8 +159,9 @@ class RestoreVerb : public Verb {
           "it again.\n",
           KeysText({&key, 1}));
     }
-    fmt::print("Restored {}, and skipped {}.\n", CountText(restored.written, "key", "keys"),
-               CountText(restored.skipped.size() + restored.torn.size()));
+    fmt::print(
+        "Restored {}, and skipped {}.\n", CountText(restored.written, "key", "keys"),
+        CountText(restored.skipped.size() + restored.torn.size() + restored.without_past.size()));
   }
 
   std::string path_;

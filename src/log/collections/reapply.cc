@@ -7,6 +7,7 @@
 #include "log/collections/member_set.h"
 #include "log/collections/sorted_set.h"
 #include "log/state/stamps.h"
+#include "log/state/unfinished.h"
 
 namespace harbor {
 namespace {
@@ -164,6 +165,7 @@ class Reapplier {
     if (date_ms == 0) return {};
     const LogTime& time = data_.time();
     const Deadline deadline{std::max<WallMs>(date_ms + dating_.ahead_of_date_ms, 1), dating_.gaps};
+    if (deadline.at_ms == kUnfinished.at_ms) return kUnfinished;
     return time.Judge(deadline) == LogTime::Fate::kExpired ? time.At(time.now_ms) : deadline;
   }
 

@@ -9,8 +9,9 @@
 
 namespace harbor {
 
-// It passes no sooner than `deadline`.
-Deadline UnfinishedUntil(Deadline deadline);
+// Its time is in the year 9999. An export has only that, so it is one that no client would choose.
+constexpr Deadline kUnfinished{253'370'764'812'347, UINT32_MAX};
+
 // Throws kUnavailable for an unfinished key's deadline.
 void RequireFinished(Deadline deadline);
 

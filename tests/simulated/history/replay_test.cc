@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "log/state/slot_note.h"
+#include "log/state/unfinished.h"
 #include "testkit/simulator/command.h"
 #include "testkit/simulator/past_fixture.h"
 
@@ -317,6 +318,18 @@ TEST(Replays, MakeACollectionThatFollowedAStringOfATrimmedLog) {
   after.lost.writes[0].effects[0].key = key;
   EXPECT_EQ(after.Replay(), Fates(2, kApplied));
   EXPECT_EQ(after.FieldsOfHash(), "c");
+}
+
+TEST(Replays, KeepAKeyHiddenThatALostRestoreHadOnlyBegun) {
+  Aftermath after;
+  WallMs date_ms = 0;
+  after.Do(after.primary(), false,
+           [&](Transaction& data) { date_ms = data.time().DateOf(kUnfinished); });
+  ExportedEffect& header = after.Lose(Field("c") + "," + Header(1)).effects.back();
+  header.date_ms = date_ms;
+  const Bytes key = header.key;
+  EXPECT_EQ(after.Replay(), Fates{kApplied});
+  after.Do(after.primary(), false, [&](Transaction& data) { EXPECT_THROW(data.Get(key), Error); });
 }
 
 TEST(Replays, FollowAKeyOfATrimmedLogThatExpiresAndIsMadeAnew) {

@@ -208,10 +208,14 @@ TEST(Restores, ShowNoLargeKeyHalfDoneThoughTheyAreKilled) {
     deploy.primary().Boot(deploy.Owner(deploy.primary()));
     deploy.RunFor(5s);
     EXPECT_FALSE(read());
+    const PastTime half_done = deploy.Mark();
     EXPECT_EQ(deploy.Restore()->written, 1);
     const Transaction::Key restored = read().value_or(Transaction::Key());
     EXPECT_EQ(restored.field_count, good.field_count);
     EXPECT_EQ(restored.deadline, good.deadline);
+    deploy.order.time = half_done;
+    EXPECT_EQ(deploy.Restore()->without_past, Keys{kLarge});
+    EXPECT_TRUE(read());
   }
 }
 
