@@ -18,6 +18,8 @@ A later tester had a partition reject connections to both the replica and Sentin
 
 A server that has restarted since, and that no Sentinel or replica reaches, is in every byte a lone primary. No import can tell.
 
+One case is open: a server that was cut off from its Sentinels before the import began, and kept one of its replicas. Its statistics are also those of any primary with a replica whose application uses Pub/Sub, and refusing those would break ordinary imports. `test_a_replaced_primary_that_kept_a_replica_is_not_closed` is expected to fail.
+
 **Test** `test_a_replica_that_vanishes_with_its_sentinel_holds_a_cutover_up`, `test_a_replaced_primary_is_not_closed_though_no_sentinel_is_asked`, `test_a_sentinel_that_is_not_heard_gives_no_consent`, `test_a_cutover_after_failovers_on_both_sides_is_exact` and `test_a_primary_whose_replica_has_taken_over_is_not_closed`.
 
 **Cost** Up to three seconds at the start under Sentinel, and for a replica that is out of reach. A shard that its cluster suspects causes a new scan. A source whose Sentinels and replicas were retired in the last hour needs `--is-primary`.

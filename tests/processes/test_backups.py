@@ -201,6 +201,7 @@ def test_a_follower_stores_nothing_while_its_folder_is_away(init_site, tmp_path)
     def is_missed():
         # A write that was under way may have made it again.
         shutil.rmtree(folder, ignore_errors=True)
+        (folder / "NOT_MOUNTED").mkdir(parents=True, exist_ok=True)
         return "has vanished" in log.read_text()
 
     try:

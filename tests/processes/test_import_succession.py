@@ -131,6 +131,17 @@ def test_a_replica_that_vanishes_with_its_sentinel_holds_a_cutover_up(target, se
     assert not is_closed(source.leader)
 
 
+@pytest.mark.xfail(strict=True, reason="it looks like any primary whose clients use Pub/Sub")
+def test_a_replaced_primary_that_kept_a_replica_is_not_closed(target, servers):
+    source = Watched(servers)
+    source.prepare()
+    call(source.leader, "ACL", "SETUSER", "default", "-slaveof", "-replicaof")
+    source.promote()
+    servers.kill(source.sentinel)
+    make_replica(servers.start("redis"), of=source.leader)
+    target.run(source.leader, *CUTOVER, expect=1)
+
+
 def test_the_operator_can_speak_for_sentinels_that_are_gone(target, servers):
     source = Watched(servers)
     wait_until(lambda: b"cmdstat_publish" in call(source.leader, "INFO", "commandstats"))

@@ -34,7 +34,7 @@ std::optional<Trail::Doubt> DoubtOfPromotion(const Trail& trail, size_t part,
     // Until its promotion a filtered copy refused the chain. A stamp tells when a round began.
     const RoundId& round = trail.entries[part - 1].round;
     const RoundId& next = trail.entries[part].round;
-    if (is_earlier(next.run == round.run ? next : round)) return std::nullopt;
+    if (next != round && is_earlier(next.run == round.run ? next : round)) return std::nullopt;
   }
   if (part == 0 && std::ranges::all_of(trail.rows, is_from_it)) return std::nullopt;
   return Trail::Doubt{trail.Before(part).position, cluster};

@@ -1,6 +1,7 @@
 #include "cli/objects/folder_store.h"
 
 #include <algorithm>
+#include <set>
 
 #include "core/runtime/future.h"
 #include "core/runtime/signal.h"
@@ -42,8 +43,8 @@ class FolderStore final : public ObjectStore {
   Task<> Put(std::string name, Bytes contents) override {
     co_await RequirePresent();
     co_await KeepReserve();
-    has_written_ = true;
-    co_await Write(std::move(name), std::move(contents));
+    co_await Write(name, std::move(contents));
+    written_to_.insert((root_ / name).parent_path());
   }
 
   Task<> PutEvenIfFull(std::string name, Bytes contents) override {
@@ -75,11 +76,11 @@ class FolderStore final : public ObjectStore {
  private:
   // Objects under a bare mount point would be missing once the volume is back.
   Task<> RequirePresent() {
-    const auto is_gone = [root = root_] {
+    const auto is_gone = [folders = written_to_] {
       std::error_code error;
-      return fs::is_empty(root, error) || error;
+      return std::ranges::none_of(folders, [&](const auto& one) { return fs::exists(one, error); });
     };
-    if (has_written_ && co_await Blocking(is_gone)) {
+    if (!written_to_.empty() && co_await Blocking(is_gone)) {
       Fail(Fault::kIo, "{} has vanished; mount it again, or restart this command", root_.string());
     }
   }
@@ -100,7 +101,7 @@ class FolderStore final : public ObjectStore {
   }
 
   const fs::path root_;
-  bool has_written_ = false;
+  std::set<fs::path> written_to_;
   Mutex reserving_;
 };
 

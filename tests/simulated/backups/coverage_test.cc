@@ -205,11 +205,12 @@ TEST(CoveredWrites, NoChainGoesOnFromAFilteredCopyThatIsPromoted) {
 }
 
 // Adds DR's entries to the chains, as 0.4.0 did whatever its filter had been.
-Task<> GoOnRegardless(Backups& run) {
+Task<> GoOnRegardless(Backups& run, Duration refused_for = {}) {
   harbor::Site console = Backups::Console(run.dr());
   co_await console.Refresh();
   RoundWriter writer(run.store, {"dr", console.settings().founder(), 2}, {0, 1});
   co_await writer.SaveAndLook();
+  co_await Sleep(refused_for);
   for (const LogId log : run.logs()) {
     for (Chain chain = writer.chains().at(log).begin()->second;;) {
       const auto page = co_await console.CallOwner(ReadLogEntries{log, chain.end.position + 1});
@@ -252,6 +253,16 @@ TEST(CoveredWrites, AChainThatWentOnFromAFilteredCopyIsRefusedThoughNoRunHasSeen
   EXPECT_TRUE(FailedWith(run.Attempt(run.Verify()), Fault::kCorrupt, "dr had a filter"));
   run.Must(run.Restore({{exact.date_ms}}));
   EXPECT_EQ(run.ValueAt(run.fresh()), exact.value);
+}
+
+TEST(CoveredWrites, ARoundThatOnlyBeganBeforeAFilteredPromotionShowsNothing) {
+  Backups run(WithFilteredDr());
+  run.Must(run.BackUpFrom(run.primary()));
+  run.commands.Spawn(GoOnRegardless(run, 1min));
+  run.RunFor(5s);
+  PromoteDr(run);
+  run.RunFor(1min);
+  EXPECT_TRUE(FailedWith(run.Attempt(run.Restore()), Fault::kRefused, "dr had a filter"));
 }
 
 TEST(CoveredWrites, AChainThatWentOnFromAWholeCopyIsRestoredOnceAnythingShowsThat) {
