@@ -120,7 +120,7 @@ class ExportVerb : public Verb {
         // Redis would drop the key on that guess.
         const bool has_passed =
             held.part.expires_ms != 0 && held.part.expires_ms <= branch.moment_ms;
-        if (has_passed && !gaps.Since(held.deadline.gaps, 0).most_ms &&
+        if (has_passed && held.deadline.gaps < gaps.count() && gaps.Unmeasured(0) &&
             site.settings().TakesWrites()) {
           Fail(Fault::kRefused,
                "a key may have expired in an outage that was not yet measured; run `harbor "
