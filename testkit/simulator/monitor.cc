@@ -107,8 +107,7 @@ void Monitor::SawStripe(Site& site, LogId log, const Stripe& stripe, const CopyI
     if (removed(peer)) {
       std::erase_if(Stored(site, log).peers, removed);
     } else if (state.trimmed.position > trimmed && !state.seed.copying && !excused_) {
-      RequireFullWidth(deployment_.site(peer.name), log, state.trimmed.position,
-                       "a stored trim at its source");
+      RequireOnPeer(peer.name, log, state.trimmed.position, "a stored trim at its source");
     }
   }
 }
@@ -196,6 +195,18 @@ void Monitor::SawSeed(Site& site, LogId log, Position start) {
 void Monitor::RequireFullWidth(const Site& site, LogId log, Position position,
                                std::string_view claim) {
   grants(site).SawPromise(log, position);
+  RequireEverSynced(site, log, position, claim);
+}
+
+void Monitor::RequireOnPeer(const std::string& peer, LogId log, Position position,
+                            std::string_view claim) {
+  const Site& site = deployment_.site(peer);
+  if (going_back_.contains(peer)) return RequireEverSynced(site, log, position, claim);
+  RequireFullWidth(site, log, position, claim);
+}
+
+void Monitor::RequireEverSynced(const Site& site, LogId log, Position position,
+                                std::string_view claim) {
   const Position through = FullWidthThrough(site, log);
   deployment_.verdict().Require(position <= through,
                                 "{} log {}: {} covers {}, but only {} is on k+m synced disks",
@@ -206,8 +217,9 @@ GrantWatch& Monitor::grants(const Site& site) {
   return grants_.try_emplace(site.name(), deployment_.verdict(), site.name()).first->second;
 }
 
-void Monitor::ExcuseWatermarks(bool excused) {
-  excused_ = excused;
+void Monitor::EndExcuses() {
+  excused_ = false;
+  going_back_.clear();
   ++excuses_;
   for (auto& [log, highest] : watermarks_) {
     highest.clear();
@@ -250,15 +262,16 @@ Task<> Monitor::WatchWatermarks(Site& site, LogId log, Epoch epoch,
     for (const Peer& peer : served->settings().peers) {
       const std::optional<Position> watermark = served->Watermark(peer.name);
       if (!watermark || excused_) continue;
+      RequireOnPeer(peer.name, log, *watermark, "a watermark");
+      if (going_back_.contains(peer.name)) continue;
+      deployment_.site(peer.name).ledger(log).Promise(*watermark);
+      if (going_back_.contains(site.name())) continue;
       deployment_.verdict().Require(*watermark >= least[peer.name],
                                     "{} log {}: the watermark of {} fell from {} to {}",
                                     site.name(), Raw(log), peer.name, least[peer.name], *watermark);
       least[peer.name] = *watermark;
       Position& own = highest[{peer.name, epoch}];
       own = std::max(own, *watermark);
-      Site& sink = deployment_.site(peer.name);
-      RequireFullWidth(sink, log, *watermark, "a watermark");
-      sink.ledger(log).Promise(*watermark);
     }
     co_await served->watermark_moved().Wait();
   }
@@ -272,8 +285,7 @@ void Monitor::CheckTrims(Site& site, Node& node) {
     const bool trimmed = std::exchange(stored.first, status.first) < status.first;
     for (const Peer& peer : std::exchange(stored.peers, served->settings().peers)) {
       if (!trimmed || excused_) break;
-      RequireFullWidth(deployment_.site(peer.name), status.id, status.first - 1,
-                       "a trim at its source");
+      RequireOnPeer(peer.name, status.id, status.first - 1, "a trim at its source");
     }
   }
 }

@@ -23,8 +23,13 @@ class Monitor {
 
   GrantWatch& grants(const Site& site);
 
-  // Watermarks may fall, and promise nothing, while an operator drops a peer or takes one back.
-  void ExcuseWatermarks(bool excused);
+  // For a directed test that goes beyond tolerance: no watermark or trim is checked meanwhile.
+  void ExcuseWatermarks(bool excused) { excused_ = excused; }
+  // While an operator takes a site back, it may drop what it has confirmed, and watermarks from or
+  // to it may fall. They still cover only what it has synced at some time.
+  void AllowGoingBack(const Site& site) { going_back_.insert(site.name()); }
+  // Ends both.
+  void EndExcuses();
   // The position that the log was last told to go back to, if it was.
   std::optional<Position>& Rewind(const Site& site, LogId log) { return Stored(site, log).rewind; }
   // How far the entry's time is ahead of its cluster's steady time, by the terms before going back.
@@ -54,10 +59,13 @@ class Monitor {
   void SawSeed(Site& site, LogId log, Position start);
   Task<> WatchWatermarks(Site& site, LogId log, Epoch epoch, std::shared_ptr<ServedLog> served);
   void CheckTrims(Site& site, Node& node);
+  void RequireOnPeer(const std::string& peer, LogId log, Position position, std::string_view claim);
+  void RequireEverSynced(const Site& site, LogId log, Position position, std::string_view claim);
 
   Deployment& deployment_;
   bool excused_ = false;
   size_t excuses_ = 0;
+  std::set<std::string> going_back_;
   std::set<const Node*> started_unwritable_;  // These may not have replayed their journals.
   std::map<std::pair<std::string, LogId>, StoredLog> stored_;
   std::map<std::string, GrantWatch> grants_;

@@ -169,7 +169,7 @@ void Operator::ExpectRejoin(Site& site, Site& primary) {
 
 void Operator::AllowGoingBack(Site& site) {
   if (std::exchange(changes_[site.name()].going_back, true)) return;
-  deployment_.monitor().ExcuseWatermarks(true);
+  deployment_.monitor().AllowGoingBack(site);
   for (const LogId log : deployment_.logs()) {
     site.ledger(log).AllowGoingBack();
   }
@@ -239,7 +239,7 @@ void Operator::AuditExports(Site& primary) {
     }
   }
   abandoned_.clear();
-  deployment_.monitor().ExcuseWatermarks(false);
+  deployment_.monitor().EndExcuses();
   deployment_.verdict().ThrowIfBroken();
 }
 

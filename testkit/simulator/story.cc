@@ -242,7 +242,6 @@ void Story::DropAndReseed(Site& standby) {
   const auto remove = [&] { return operator_.RemovePeer(*primary_, standby.name()); };
   Faults faults(deployment_);
   StartLoadAndFaults(faults);
-  deployment_.monitor().ExcuseWatermarks(true);
   Struggle("peer remove", remove);
   faults.Heal();
   operator_.Complete("peer remove", remove);

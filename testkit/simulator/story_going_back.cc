@@ -33,7 +33,6 @@ void Story::GiveUpOnPeer(Site& site, Site& peer) {
   deployment_.world().fabric().Cut(site.name(), peer.name());
   deployment_.clients().Start(60ms);
   deployment_.RunFor(rng_.Between(0s, 2s));
-  deployment_.monitor().ExcuseWatermarks(true);
   operator_.Complete("peer remove", [&] { return operator_.RemovePeer(site, peer.name()); });
   AwaitTrimmed(deployment_, site);
 }
