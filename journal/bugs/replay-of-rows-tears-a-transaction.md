@@ -16,4 +16,4 @@ A rerun called what 0.4.0 had applied a conflict, and now looks for the single w
 
 **Test** `Replays.LeaveOutATrimmedWrite...`, `Replays.FindWhatWasReplayed...`, `Replays.MakeACollectionThatFollowed...`, `test_a_trimmed_transaction_that_later_entries_hide_is_left_out_whole`, `Replays.MakeAllThatATrimmedLogTellsOfASlotOrNothing`. `test_a_transaction_that_only_rows_tell_of_is_left_out_whole` and `test_random_lost_writes_of_every_type_are_replayed_once[both]` failed before.
 
-**Cost** One conflict or uncertain row leaves out its whole slot, even keys that share it by chance. A slot with over 16 MiB of lost values is unfit.
+**Cost** One conflict or uncertain row leaves out its whole slot, even keys that share it by chance. A slot with over 16 MiB of lost values is unfit. A string that has expired on the new primary since the fork is such an uncertain row.

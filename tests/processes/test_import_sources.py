@@ -191,9 +191,12 @@ def test_a_run_of_very_large_elements_causes_no_eviction(target, servers, add, h
     assert info(source, "evicted_keys") == "0"
 
 
-def test_an_element_that_cannot_fit_is_named(target, servers):
+@pytest.mark.parametrize("scripts", ["+@scripting", pytest.param(
+    "-@scripting", marks=pytest.mark.xfail(strict=True, reason="only a script tells its size"))])
+def test_an_element_that_cannot_fit_is_named(target, servers, scripts):
     source = servers.start("redis", "--maxmemory-policy", "allkeys-lru")
     call(source, "HSET", "k", "f", "x" * 12 * MIB)
+    call(source, "ACL", "SETUSER", "default", scripts)
     leave_free(source, 4 * MIB)
     assert "too little free memory" in target.run(source, expect=1)
     assert info(source, "evicted_keys") == "0"

@@ -1,5 +1,7 @@
 #include "cli/operate/replay.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <nlohmann/json.hpp>
 
 #include "log/state/slot_note.h"
@@ -330,6 +332,21 @@ TEST(Replays, KeepAKeyHiddenThatALostRestoreHadOnlyBegun) {
   const Bytes key = header.key;
   EXPECT_EQ(after.Replay(), Fates{kApplied});
   after.Do(after.primary(), false, [&](Transaction& data) { EXPECT_THROW(data.Get(key), Error); });
+}
+
+// A trimmed transaction may have deleted that key, which leaves no row.
+TEST(OpenBug, AReplayOverlooksAKeyOfItsSlotThatHasAnotherTag) {
+  Aftermath after;
+  after.lost.is_trimmed = true;
+  after.Lose(Put("wallet", "50")).is_rows = true;
+  int card = 0;
+  while (SlotOf(std::to_string(card)) != SlotOf("{b}")) {
+    ++card;
+  }
+  after.Do(after.primary(), true,
+           [&](Transaction& data) { data.SetString(std::to_string(card), "40", 0); });
+  const bool is_applied = after.Replay() == Fates{kApplied};
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_applied), "is_applied");
 }
 
 TEST(Replays, FollowAKeyOfATrimmedLogThatExpiresAndIsMadeAnew) {

@@ -1,5 +1,7 @@
 #include "cli/operate/restore.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "cli/operate/frozen_branch.h"
 #include "cli/operate/key_source.h"
 #include "log/state/slot_note.h"
@@ -217,6 +219,20 @@ TEST(Restores, ShowNoLargeKeyHalfDoneThoughTheyAreKilled) {
     EXPECT_EQ(deploy.Restore()->without_past, Keys{kLarge});
     EXPECT_TRUE(read());
   }
+}
+
+TEST(OpenBug, ALargeKeyIsShownHalfRestoredUntilTheUpgradeIsFinalized) {
+  Plan plan = TwoLogs();
+  plan.ceiling = FormatLevel{2};
+  BadDeploy deploy(plan, 1, /*has_large_key=*/true);
+  const uint64_t all = deploy.good.at(kLarge).digest.elements;
+  bool saw_a_part = false;
+  const auto command = deploy.RunTo(1);
+  for (command->Resume(); !command->ended(); deploy.RunFor(1ms)) {
+    deploy.Do(deploy.primary(), false,
+              [&](Transaction& data) { saw_a_part |= data.Get(kLarge).field_count % all != 0; });
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(saw_a_part), "saw_a_part");
 }
 
 TEST(Restores, ExpireNothingByADateThatHasJumped) {
