@@ -10,6 +10,7 @@
 #include "cluster/members/record_upkeep.h"
 #include "cluster/members/role_transition.h"
 #include "core/runtime/backoff.h"
+#include "node/branch_shedding.h"
 #include "node/identity_messages.h"
 #include "node/roster.h"
 #include "storage/blocks/directory_listing.h"
@@ -203,8 +204,9 @@ void KeepHigherLevel(Settings& settings, const Settings& other) {
   if (other.id == settings.id) settings.level = std::max(settings.level, other.level);
 }
 
-// Leaves in `settings` only the branches that are open, and yields what is left of their logs. Such
-// a log may know of a later stage than any parent does, but nothing else of its settings counts.
+// Leaves in `settings` only open branches and a reseed's old copy, and yields what is left of their
+// logs. Such a log may know of a later stage than any parent does, but nothing else of its settings
+// counts.
 Task<std::vector<Result<FoundDirectory>>> FindBranches(Site& site, const DirectorySearch& search,
                                                        Settings& settings, bool ask_etcd,
                                                        std::function<void(FoundDirectory&)> check) {
@@ -219,8 +221,14 @@ Task<std::vector<Result<FoundDirectory>>> FindBranches(Site& site, const Directo
     settings.version = log->settings.version;
     settings.branches = log->settings.branches;
   }
+  const auto is_old_copy = [&](const Branch& branch) {
+    for (size_t i = 0; i < logs.size(); ++i) {
+      if (BranchNumberOf(logs[i]) == branch.number && !found[i]->pointer) return false;
+    }
+    return branch.name == kOldCopyBranch && branch.stage == Branch::Stage::kFilling;
+  };
   std::erase_if(settings.branches.all, [&](const Branch& branch) {
-    return branch.stage != Branch::Stage::kOpen ||
+    return (branch.stage != Branch::Stage::kOpen && !is_old_copy(branch)) ||
            std::ranges::count(logs, branch.LogFor(LogId{0})) == 0;
   });
   std::vector<Result<FoundDirectory>> of_open;

@@ -28,6 +28,11 @@ TEST(Reseed, KeepsTheOldCopyUntilTheNewIsWhole) {
     CutPower(AllOf(dr));
     dr.BootStopped();
     run.RunFor(10s);
+    if (time > 0) {
+      dr.etcd().Wipe();
+      run.RunFor(5s);
+      user.Complete("recover", [&] { return user.Recover(dr, ListedNodes(dr)); });
+    }
     ASSERT_EQ(run.Status(dr).last, 0);
     harbor::Site console = Pasts::Console(dr);
     *run.Attempt(console.Refresh());
