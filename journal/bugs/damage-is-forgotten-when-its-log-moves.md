@@ -7,7 +7,7 @@
 **Cause** Only the owner's memory had it.
 
 **Fix** The directory notes the extents that have a corrupt copy. An heir checks their copies, and keeps each note until it has mended the extent or found it intact. Missing copies need no note, since every heir lists them.
-At most 1,024 extents of a log are noted at a time. Nothing can be noted while too few nodes are up to commit.
+At most 1,024 extents of a log are noted at a time. Nothing can be noted while too few nodes are up to commit. A note can be a second late, so an owner that crashes just then still forgets the damage.
 
 The same review held it against repair that an unfinished table is not rebuilt while it waits for space. Nothing was changed there. A merge gives its table up after at most 9 s, as `SlowTable.GivesItsSpaceBackIfFullDisksRefuseTheRest` shows.
 A flush does wait, but its entries stay in the log until the table is whole. So no data has less margin meanwhile, and a rebuild would lack the same space.

@@ -1,4 +1,4 @@
-# A source forgot its peer's watermark when its log moved
+# A source forgot its peer's watermark when its log moved (partly open)
 
 **Found by** the simulator, and again by a model that reviewed 0.4.0's design.
 
@@ -12,6 +12,9 @@ So an owner that has no watermark says where its log ended when it took over, si
 That wait ends once no entry has come for 5 s, since a lost source must not block reads, or after a minute. It needs no level, and does not hold up a promotion.
 
 Seed 7107913 of 0.4.0 was this bug: most of a relay's disks went back, and its source's log was handed off a second later.
+
+**Open** A model testing real processes found that the wait ends early beside a live source: if the standby's log moves, or one entry takes over 5 s to arrive. The Spin model has neither a second owner nor a timer.
+The position owed should be stored with the log, and the wait should end only when the source stops answering. Neither has been tried. `OpenBug.AStandbyIsReadShortIfEntriesComeSlowlyOrItsLogMoves` shows both.
 
 **Test** `LostTail.ASourceRemembersWhatWasConfirmedWhenItsLogMoves`, `LostTail.AStandbyCatchesUpBeforeItIsReadIfItsSourceForgotTheWatermark`, and `testkit/model/arrears.pml`.
 

@@ -1,5 +1,6 @@
 // More than m disks forget the end of a log.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "mirror/recollection.h"
@@ -204,14 +205,40 @@ TEST(LostTail, AStandbyCatchesUpBeforeItIsReadIfItsSourceForgotTheWatermark) {
   }
 }
 
+// The source is in reach, but no entry arrives.
+Scenario::Fate OnlyQuestionsCross(const Scenario::Message& message) {
+  const bool asks = message.method == Recall::kMethod || message.method == Locate::kMethod;
+  return {.lost = CrossesLink(message) && !asks};
+}
+
+bool IsReadShortBesideItsSource(bool moves, uint64_t seed) {
+  Scenario scenario(QuietPair(), seed);
+  Site& dr = scenario.dr();
+  const Position last = LoseMirroredEntries(scenario, dr);
+  scenario.monitor().ExcuseWatermarks(true);
+  dr.ledger(kLog).AllowGoingBack();
+  scenario.intercept = OnlyQuestionsCross;
+  Restart(scenario.primary());
+  Node& owner = scenario.Owner(dr);
+  if (moves) owner.machine.Crash();
+  scenario.RunFor(moves ? 2s : 6s);
+  auto read = scenario.TryOnce(dr, Scenario::Request::kReadAll);
+  return read.ok() && *read < last;
+}
+
+TEST(OpenBug, AStandbyIsReadShortIfEntriesComeSlowlyOrItsLogMoves) {
+  for (const bool moves : {false, true}) {
+    const bool is_short = std::ranges::any_of(std::array{1, 2, 3},
+                                              std::bind_front(IsReadShortBesideItsSource, moves));
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_short), "is_short");
+  }
+}
+
 TEST(LostTail, AStandbyIsReadThoughItsSourceIsLostBeforeItHasCaughtUp) {
   Scenario scenario(QuietPair());
   const Position confirmed = scenario.Write();
   scenario.AwaitWatermark(confirmed);
-  scenario.intercept = [](const Scenario::Message& message) {
-    const bool asks = message.method == Recall::kMethod || message.method == Locate::kMethod;
-    return Scenario::Fate{.lost = CrossesLink(message) && !asks};
-  };
+  scenario.intercept = OnlyQuestionsCross;
   scenario.Write();
   Restart(scenario.primary());
   Restart(scenario.dr());
