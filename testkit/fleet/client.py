@@ -106,7 +106,8 @@ class Client:
             self.offer(command, "dr", start + min(FLOW_SECONDS, plan.promoted_seconds / 2))
 
     def offer(self, command: list[str], site: str, check_at: float) -> None:
-        with subprocess.Popen(command) as bench:
+        # It must end with this process even if a signal comes while it starts.
+        with subprocess.Popen(["setpriv", "--pdeathsig", "KILL", *command]) as bench:
             try:
                 try:
                     bench.wait(check_at - time.time())

@@ -87,10 +87,11 @@ def watching(host: Host, load: str, start: float) -> Iterator[None]:
 
     watch = Watch(host, load)
     with ThreadPoolExecutor() as pool:
-        watchers = [pool.submit(repeat, watch.note_cpu, 1)]
-        if host.site:
-            watchers.append(pool.submit(repeat, watch.note_stages, STAGE_SECONDS))
+        # A signal may come while a thread starts, and the pool would then wait for it for ever.
         try:
+            watchers = [pool.submit(repeat, watch.note_cpu, 1)]
+            if host.site:
+                watchers.append(pool.submit(repeat, watch.note_stages, STAGE_SECONDS))
             yield
         finally:
             over.set()
