@@ -11,6 +11,8 @@ For other readers, `HARBOR.LOG` takes `AFTER token`, which names the term of the
 
 **Test** `test_an_import_notices_that_its_source_has_dropped_a_write`, which fails on 0.4.0, and `LogPageTest.ATokenStopsAReaderAtAForkOnAnyConnection`.
 
+**What the fix broke** A model showed that a token made a lagging standby say that its log had gone back. It now gives an empty page.
+
 **Cost** One more command for each log in each poll. An import scans again after its source's switchover and return.
 
 ## What is left

@@ -120,6 +120,11 @@ void ReplyEntries(const LogPage& page, std::span<const DatedEntry> entries,
   }
 }
 
+void ReplyToken(TermId term, Reply& reply) {
+  reply.Array(2);
+  reply.Bulk(fmt::format("{:x}", Raw(term)));
+}
+
 void NoteListed(const ServedLog& log, Position first, Position end, ListedTerms& listed) {
   while (first < end) {
     const TermId term = log.TermAt(first);
@@ -181,6 +186,11 @@ Task<> ReplyLogPage(std::shared_ptr<ServedLog> log, LogPage page, ListedTerms& l
   // A former owner must not pass its own end off as the log's.
   const Position last = co_await log->ConfirmLast();
   const Position previous = page.skip > 0U ? from : from - 1;
+  // A standby may only lag. If it has forked, that shows once it gets there.
+  if (page.after && previous > last && log->settings().TakesEntries()) {
+    ReplyToken(*page.after, reply);
+    co_return reply.Array(0);
+  }
   const TermId term = log->TermAt(previous);
   if (page.after ? page.after != TermId{} && page.after != term
                  : listed.MayDiffer(previous, term)) {
@@ -209,10 +219,7 @@ Task<> ReplyLogPage(std::shared_ptr<ServedLog> log, LogPage page, ListedTerms& l
   }
   const std::vector<size_t> counts = WhatFits(page, entries);
   NoteListed(*log, from, from + counts.size(), listed);
-  if (page.after) {
-    reply.Array(2);
-    reply.Bulk(fmt::format("{:x}", Raw(log->TermAt(from + counts.size() - 1))));
-  }
+  if (page.after) ReplyToken(log->TermAt(from + counts.size() - 1), reply);
   ReplyEntries(page, entries, counts, reply);
 }
 

@@ -59,6 +59,9 @@ TEST_F(LogPageTest, ATokenStopsAReaderAtAForkOnAnyConnection) {
   }
   EXPECT_THAT(Read("2 9 AFTER a1"), StartsWith("*2 $2 c3 *1 "));
   EXPECT_THAT(Read("2 9 AFTER x"), StartsWith("-ERR AFTER takes"));
+
+  router.settings().role = Role::kStandby;
+  EXPECT_EQ(Read("4 9 AFTER d4"), "*2 $2 d4 *0") << "a standby may only lag";
 }
 
 TEST_F(LogPageTest, EndsBeforeTheEntryThatWouldPassTheLimit) {
