@@ -1,5 +1,7 @@
 // A transaction does not run unchecked because its watch was lost on the way.
 
+#include <gtest/gtest-spi.h>
+
 #include "testkit/fakes/session_fixture.h"
 
 namespace harbor::resp {
@@ -64,7 +66,7 @@ TEST_F(LostWatchesTest, AClientThatHangsUpOnARequestLosesItsWatch) {
 }
 
 TEST_F(LostWatchesTest, AWatchThatItsClientEndedStopsNothing) {
-  for (const std::string end : {"UNWATCH", "MULTI;DISCARD", "RESET", "QUIT"}) {
+  for (const std::string end : {"UNWATCH", "MULTI;DISCARD", "RESET", "QUIT", "MULTI;INCR b;EXEC"}) {
     Caller(world, node()).Ask("WATCH b;" + end);
     EXPECT_FALSE(IsRefused(node())) << end;
   }
@@ -99,6 +101,16 @@ TEST_F(LostWatchesTest, TheHeirHearsIfTheTransactionStayedWithItsWatch) {
   MoveToHeir();
   ASSERT_EQ(watcher->Ask("MULTI;INCR b;EXEC"), "+OK +QUEUED *-1");
   EXPECT_FALSE(IsRefused(heir));
+}
+
+using OpenBugOfWatches = LostWatchesTest;
+
+TEST_F(OpenBugOfWatches, ASecondWatchHidesALostOne) {
+  watcher->Ask("WATCH b");
+  watcher.reset();
+  Connect().Ask("SET b 0");
+  const std::string reply = Connect().Ask("WATCH {b}limit;MULTI;DECR b;EXEC");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(reply, testing::EndsWith("*-1")), "*1 :-1");
 }
 
 class WatchCopiesTest : public LostWatchesTest {

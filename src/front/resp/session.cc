@@ -60,8 +60,6 @@ Session::Session(Node& node, std::string address, std::function<void()> wake,
 }
 
 Session::~Session() {
-  if (HasAnsweredAll() && (input_ended_ || client_.quitting))
-    client_.watched_slots.NoteRepliesRead();
   if (client_.quitting && !client_.outdated) client_.Depart();
   client_.watched_slots.LoseAll();
   node_.clients.erase(client_.id);
@@ -86,7 +84,6 @@ void Session::Feed(BytesView bytes, Instant kept_until) {
   const bool came_after_replies = kept_until == Instant{} && pipeline_.empty() && output_.empty();
   if (came_after_replies && !parser_.within_request() && !lone_) {
     pipeline_.refused_writes().NotePause();
-    client_.watched_slots.NoteRepliesRead();
   }
   pipeline_.refused_writes().SetListening(false);
   parser_.Feed(bytes);

@@ -19,12 +19,6 @@ void WatchedSlots::EndByExec() {
   executed_ = std::exchange(watched_, {});
 }
 
-void WatchedSlots::NoteRepliesSent() {
-  for (auto& [slot, one] : executed_) {
-    one.copy.reset();
-  }
-}
-
 void WatchedSlots::LoseWhere(const std::function<bool(uint16_t)>& has_moved) {
   for (auto& [slot, one] : watched_) {
     if (has_moved(slot)) Lose(one);

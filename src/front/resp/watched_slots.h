@@ -14,8 +14,8 @@ class WatchedSlots {
   void End();
   // The same by EXEC, which a library sends again if the reply does not reach it.
   void EndByExec();
-  void NoteRepliesSent();
-  void NoteRepliesRead() { executed_.clear(); }
+  // A later reset shows nothing, since some libraries end every connection so.
+  void NoteRepliesSent() { executed_.clear(); }
   // Those that are lost by now stay so.
   void Forget() {
     watched_.clear();
