@@ -15,3 +15,5 @@
 **What the fix broke** At first only the log's turn counted microseconds, so a read after a write saw time go back. A model found that. `ScriptsTest.TimeDoesNotGoBackAfterOne` checks it.
 
 A model then found equal and falling times in a batch that lasted over 250 ms, whose old date passed for clocks that had been set back. Only the node's date at a request's arrival now decides that: `ShownTime.GoesBackWithTheClocksButNotForAnOldBatch`.
+
+**Open** A `TIME` that is pipelined behind a script is answered first, so it is the earlier of the two. A model saw that in 100 of 100 tries, and in 3 on 0.4.0. It has no test.

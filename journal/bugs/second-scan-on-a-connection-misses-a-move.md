@@ -9,7 +9,7 @@ cleanly with 321 of 400 keys. So does a single scan that opens each connection o
 
 **Fix** Each node remembers its last 4,096 `SCAN 0`s, by user, host and options. At the first `SCAN 0` after it has lost a log, it asks the other owners for theirs.
 Each start that another node saw before the move, and that this node has not seen, fails one such `SCAN 0` here, up to two. It also fails while an owner does not answer.
-Starts no longer count once that scan has started again after the move. The next live node keeps a copy of the starts, and gives it back after a restart.
+Starts no longer count once that scan has started again after the move. The next live node keeps a copy of the starts, and gives it back after a restart. It answers for that node while that has no log, which a model found to be missing at first.
 
 **Test** `BegunScansTest.*`, and the two scans of `test_moves_under_clients.py`, which fail on 0.4.0.
 We also had 45 slow scanners open a new connection to each node, through eight restarts. On 0.4.0, 41 scans missed keys and 172 were whole. With the fix, in two runs, 0 and 4 missed keys, and 125 and 134 were whole.
@@ -23,7 +23,7 @@ Those 4 were not traced. They may have begun just before, while a node still ran
 
 1. One of several alike scans from a host takes another's error. `OpenBugOfScans.OneThatStartsAgainTakesTheErrorOfAnotherThatIsAlike` is expected to fail.
 2. The slot map was already outdated when the scan began, and lacks a node. An old connection gets one error, and a new one none.
-3. The counts are off: a node restarted together with the one that had its copy, has seen 4,096 starts since, or earlier had alike scans that skipped the other node. Or the move is over an hour old.
+3. The counts are off: a node restarted before its first scan or together with the one that had its copy, has seen 4,096 starts since, or earlier had alike scans that skipped the other node (`OpenBugOfScans.AnEarlierRunThatSkippedANodeHidesAnOvertakenOne`). Or the move is over an hour old.
 
 **No complete fix exists for 1 and 2** that keeps three things: a node has one address, a scan of a quiet cluster returns each key once, and a client that starts again gets through in the end.
 

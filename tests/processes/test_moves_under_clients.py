@@ -86,13 +86,17 @@ def bring_back(site, process):
     await_scans(site)
 
 
-def test_a_scan_that_a_move_overtook_fails_on_a_new_connection(site):
+@pytest.mark.parametrize("first_stops", [False, True])
+def test_a_scan_that_a_move_overtook_fails_on_a_new_connection(site, first_stops):
     returning, *others = nodes(site)
     stop(site, returning)
     await_scans(site)
     first, _, loser = sorted(others, key=owners(site).count)
     wait_until(lambda: scan(site, first, 1000))
     bring_back(site, site.processes("node")[0])
+    if first_stops:
+        stop(site, first)
+        await_scans(site)
     assert scan(site, loser, 1000) is None
     wait_until(lambda: scan(site, loser, 1000))
 

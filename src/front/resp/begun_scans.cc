@@ -70,7 +70,8 @@ Task<> BegunScans::AskOwners() {
   const Instant asked_at = Now();
   if (asked_at < move) co_return;
   std::set<NodeId> asked = {router_.self(), NodeId{}};
-  Gather<ScanHistory> calls;
+  Gather<std::vector<ScanHistory>> calls;
+  calls.Add(0, ask_(router_.self()));
   for (uint32_t log = 0; log < router_.view().settings.logs; ++log) {
     const NodeId owner = router_.view().OwnerOf(LogId{log}).node;
     if (asked.insert(owner).second) calls.Add(0, ask_(owner));
@@ -80,8 +81,10 @@ Task<> BegunScans::AskOwners() {
     // A node of an earlier release keeps no history.
     if (call->result.Is(Fault::kUnavailable)) continue;
     if (!call->result.ok()) co_return;
-    for (const auto& [scan, count] : Unmatched(*call->result, asked_at, move)) {
-      if (count > 0) overtaken[scan] = std::max(overtaken[scan], std::min(count, kMostAlike));
+    for (const ScanHistory& history : *call->result) {
+      for (const auto& [scan, count] : Unmatched(history, asked_at, move)) {
+        if (count > 0) overtaken[scan] = std::max(overtaken[scan], std::min(count, kMostAlike));
+      }
     }
   }
   if (last_move_ != move) co_return;

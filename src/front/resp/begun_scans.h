@@ -29,7 +29,9 @@ struct ScanHistory {
 // this.
 class BegunScans {
  public:
-  using Ask = std::function<Task<ScanHistory>(NodeId)>;
+  // Yields the histories that the node keeps for nodes without logs, and unless it is this node,
+  // its own.
+  using Ask = std::function<Task<std::vector<ScanHistory>>(NodeId)>;
 
   explicit BegunScans(LogRouter& router) : router_(router) {}
 

@@ -19,9 +19,9 @@ class BegunScansTest : public SessionTest {
     world.RunFor(1s);
   }
 
-  Task<ScanHistory> AskOther() {
+  Task<std::vector<ScanHistory>> AskOther() {
     if (failure) Fail(*failure, "no answer");
-    co_return other->begun_scans.History();
+    co_return std::vector{other->begun_scans.History()};
   }
 
   void ScanThere(const std::string& scan = "SCAN 0") {
@@ -102,6 +102,14 @@ TEST_F(BegunScansTest, SilenceIsNoAllClearButAnEarlierReleaseStopsNoScan) {
 }
 
 using OpenBugOfScans = BegunScansTest;
+
+TEST_F(OpenBugOfScans, AnEarlierRunThatSkippedANodeHidesAnOvertakenOne) {
+  ASSERT_FALSE(IsRefusedHere());
+  ScanThere();
+  SwapLogs();
+  const bool is_refused = IsRefusedHere();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
+}
 
 TEST_F(OpenBugOfScans, OneThatStartsAgainTakesTheErrorOfAnotherThatIsAlike) {
   ScanThere();

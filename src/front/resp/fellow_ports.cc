@@ -7,7 +7,7 @@ constexpr CallOptions kCall{Priority::kRead, 2s};
 
 struct ListScans {
   static constexpr std::string_view kMethod = "clients.scans";
-  using Reply = ScanHistory;
+  using Reply = std::vector<ScanHistory>;
 
   HARBOR_FIELDS();
 };
@@ -20,7 +20,16 @@ struct NoteLostWatches {
   HARBOR_FIELDS(watches);
 };
 
-Task<ScanHistory> HistoryOf(const BegunScans& scans) { co_return scans.History(); }
+Task<ListScans::Reply> HistoriesAt(const Node& node) {
+  std::vector<ScanHistory> histories = node.scan_copies.OfFormerOwners();
+  histories.push_back(node.begun_scans.History());
+  co_return histories;
+}
+
+Task<ListScans::Reply> AskForHistories(const Node& node, Cluster& cluster, NodeId to) {
+  if (to == cluster.self()) co_return node.scan_copies.OfFormerOwners();
+  co_return co_await cluster.Call(to, ListScans{}, kCall);
+}
 
 Task<Empty> NoteAll(LostWatches& watches, NoteLostWatches request) {
   for (const LostWatch& watch : request.watches) {
@@ -42,8 +51,8 @@ Task<Empty> ReceiveScans(ScanCopies& copies, CopyScans request) {
 }  // namespace
 
 void ConnectFellowPorts(Node& node, Cluster& cluster, RpcServer& server) {
-  server.Handle<ListScans>([&node](ListScans) { return HistoryOf(node.begun_scans); });
-  node.begun_scans.Connect([&cluster](NodeId to) { return cluster.Call(to, ListScans{}, kCall); });
+  server.Handle<ListScans>([&node](ListScans) { return HistoriesAt(node); });
+  node.begun_scans.Connect(std::bind_front(AskForHistories, std::cref(node), std::ref(cluster)));
   server.Handle<NoteLostWatches>(std::bind_front(NoteAll, std::ref(node.jobs->lost_watches)));
   node.watch_relay.Connect([&cluster](NodeId to, const std::vector<LostWatch>& watches) {
     return cluster.Call(to, NoteLostWatches{watches}, kCall);

@@ -1,11 +1,19 @@
 #include "front/resp/scan_copies.h"
 
+#include <set>
+
 namespace harbor::resp {
 namespace {
 
 constexpr Duration kPause = 200ms;
 
 }  // namespace
+
+ScanHistory ScanCopies::Kept::AsOfNow() const {
+  ScanHistory aged = history;
+  aged.Age(Now() - received_at);
+  return aged;
+}
 
 void ScanCopies::Connect(Send send) {
   send_ = std::move(send);
@@ -16,6 +24,18 @@ void ScanCopies::Connect(Send send) {
 void ScanCopies::Receive(CopyScans copy) {
   if (copy.of.first == router_.self()) return scans_.Inherit(copy.history);
   kept_[copy.of] = {std::move(copy.history), Now()};
+}
+
+std::vector<ScanHistory> ScanCopies::OfFormerOwners() const {
+  std::set<NodeId> owners;
+  for (uint32_t log = 0; log < router_.view().settings.logs; ++log) {
+    owners.insert(router_.view().OwnerOf(LogId{log}).node);
+  }
+  std::vector<ScanHistory> histories;
+  for (const auto& [process, kept] : kept_) {
+    if (!owners.contains(process.first)) histories.push_back(kept.AsOfNow());
+  }
+  return histories;
 }
 
 Task<> ScanCopies::SendChanges() {
@@ -47,8 +67,7 @@ Task<> ScanCopies::GiveBack() {
       co_await router_.changed().Wait();
       continue;
     }
-    CopyScans copy{due->first, due->second.history};
-    copy.history.Age(Now() - due->second.received_at);
+    const CopyScans copy{due->first, due->second.AsOfNow()};
     if ((co_await Try(send_(copy.of.first, copy))).ok()) {
       kept_.erase(copy.of);
     } else {

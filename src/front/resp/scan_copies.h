@@ -26,11 +26,15 @@ class ScanCopies {
   void Receive(CopyScans copy);
   // Tries once, if the copy is out of date.
   Task<> SendOwn();
+  // Of nodes that own no log, and so are not asked themselves.
+  std::vector<ScanHistory> OfFormerOwners() const;
 
  private:
   struct Kept {
     ScanHistory history;
     Instant received_at;
+
+    ScanHistory AsOfNow() const;
   };
 
   Task<> SendChanges();
