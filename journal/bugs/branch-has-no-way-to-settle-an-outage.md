@@ -7,7 +7,8 @@
 **Cause** A branch has no peer, and `settle-outage` knew only the cluster's own logs.
 
 **Fix** `settle-outage --branch NAME`. A branch's time stands still from its moment until it opens, so that stretch is taken out of what the dates show for the gaps that it inherits.
+An attacking model showed that this froze a wrong date, by which keys then expired an hour early. So an inherited gap is settled only with `--outage`.
 
 **Test** `test_a_branchs_outage_is_settled_by_its_name`.
 
-**Left** It takes an operator even if a peer has measured the cluster's own outage.
+**Left** It takes an operator even if a peer has measured the cluster's own outage. `status` does not name a branch's outage.

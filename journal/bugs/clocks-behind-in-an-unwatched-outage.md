@@ -6,7 +6,7 @@
 
 **Cause** The site's date bounds an outage that nothing has measured. It did so even where other clocks denied it.
 
-**Fix** The bound is the latest of the date, most of the machines' clocks, and the peer's clocks. A date that the machines denied when the outage began bounds nothing.
+**Fix** The bound is the latest of the date, most of the machines' clocks, and each peer's clocks. At first only the last peer that was heard counted, which an attacking model found. A date that the machines denied when the outage began bounds nothing.
 
 **Test** `Gap.MayBeAsLongAs*` and `Gap.IsNotBoundedByADateThatTheMachinesDeniedBeforeIt`.
 
@@ -19,5 +19,6 @@
 Take two runs. In one the site is off for two minutes, with right clocks. In the other it is off for ten, and all clocks lose eight. Every disk, clock and message is the same in both, so Harbor gives the same answer for a key with five minutes to live.
 Nil is wrong in the first, and the value in the second. An error is safe in both, but the same holds for any life and any outage. So every key with a deadline would fail after every unwatched power cut, restore and move to other machines, until an operator came.
 That breaks the promises that a site comes back by itself, and that earlier releases' data opens whole. Half or fewer of the machines are not heeded either, since their clocks are promised to change nothing.
+The same holds until a peer has answered, since a silent peer may be gone for good.
 
 The kernel's NTP status would be one more witness. It was not tried. It says nothing on machines whose host keeps their time, and it vouches for a wrong server too.

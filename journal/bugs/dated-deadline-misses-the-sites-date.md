@@ -12,4 +12,6 @@
 
 **Cost** Each step back of over 5 ms costs a log a term, and moves `PEXPIRETIME` of older keys by the step, as larger steps always did.
 
+**Wrong guess** That the date need never follow forward. An attacking model switched to a site with slower clocks and back, which moved every deadline's date for good. A promotion now returns to an earlier distance if the new site's date allows it. See `DatedDeadline.HasItsDateAgainAfterAVisitToSlowerClocks`.
+
 **Left** A log's date may still be behind, after [promotions](promotions-make-keys-late.md).

@@ -10,4 +10,6 @@
 
 **Test** `CallTest.AnIdleTimeCountsAMeasuredOutage`, `test_idle_times_count_an_outage_and_may_begin_inside_it`, `Stamps.*` and `TimeModel.*`.
 
-**Cost** Until `upgrade finalize`, a moment inside a gap is stored as the gap's end. A delivery that 0.4.0 dated back across an outage now seems older by that outage. Only the last 32 outages count.
+**Cost** Outages count only from `upgrade finalize` on, and only the last 32. A delivery that was dated back across an outage before that then seems older by the outage.
+
+**Wrong guess** At first gaps counted below level 3 too, and a moment inside one was stored as its end. An attacking model showed that `XCLAIM IDLE 300000` then read back as 388 ms, where 0.4.0 is right.

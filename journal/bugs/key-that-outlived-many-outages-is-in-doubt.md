@@ -6,9 +6,9 @@
 
 **Cause** A term kept only the sum of its older gaps, so nothing told how much of that came after a key was set.
 
-**Fix** From level 3 it keeps their lengths, in about 8 bytes each, for 256 outages in all.
+**Fix** From level 3 it keeps their lengths, in about 8 bytes each, for 256 outages in all. A gap's share of a total is first narrowed by the dates; an attacking model found that missing.
 
-**Test** `Gap.ThatIsForgottenStillCountsForAKeyThatOutlivedIt`, which was an expected failure, and `TimeModel.*`.
+**Test** `Gap.ThatIsForgottenStillCountsForAKeyThatOutlivedIt`, which was an expected failure, `Gaps.ThatWereSettledTogetherDoubtNoMoreOnceTheyAreForgotten` and `TimeModel.*`.
 
 **Cost** Up to 2 KB in each term of a log that has had so many.
 

@@ -6,9 +6,11 @@
 
 **Cause** One witness was enough, though another contradicted it.
 
-**Fix** A length that is over 5 s longer than the dates show is refused, unless `--force` is given. Within those 5 s each log takes the shorter of the two. The dates are refused if another site's clocks differ.
+**Fix** A length that is longer than the dates show is refused, unless `--force` is given. The dates are refused if another site's clocks differ.
 
 **Test** `test_a_length_that_the_dates_deny_needs_force` and `Gap.MayBeAsLongAsThePeersClocksSayAndIsNotSettledAgainstThem`.
+
+**Wrong guess** At first a length within 5 s of the dates was cut to them. An attacking model showed that the command then reported a length that it had not counted. It also corrected the clocks just before a power cut, so that only one log knew, and the others took the dates. Now one log's refusal holds for all. `test_dates_that_went_back_for_one_log_settle_none` covers both. A correction that no log has heard of still passes.
 
 **Cost** An operator whose clocks fell behind must add `--force`.
 

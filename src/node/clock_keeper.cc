@@ -489,7 +489,11 @@ Task<bool> ClockKeeper::Follow(NodeId node) {
 Task<> ClockKeeper::ConsiderStep() {
   const auto last_seen = std::exchange(step_, std::nullopt);
   const View& view = cluster_.view();
-  if (const SiteTime own = clock_.Read(); ClocksAgree(own.machines_ms, own.civil_ms)) co_return;
+  // Not by this node's date, or small steps could add up unrecorded.
+  const auto fits_settings = [&](WallMs date_ms) {
+    return ClocksAgree(date_ms, clock_.Steady() + view.settings.clock_steps_ms);
+  };
+  if (fits_settings(clock_.Read().machines_ms)) co_return;
   // Going back needs the settings to stand still.
   if (view.OwnerOf(LogId{0}).node != cluster_.self() || view.settings.IsFrozen()) {
     co_return;
@@ -504,7 +508,7 @@ Task<> ClockKeeper::ConsiderStep() {
   const bool goes_on = last_seen && ClocksAgree(last_seen->first, steps);
   step_ = {steps, goes_on ? last_seen->second : Now()};
   const std::optional<SiteTime> peer = clock_.Peer();
-  if (peer && ClocksAgree(peer->machines_ms, clock_.Civil())) co_return;
+  if (peer && fits_settings(peer->machines_ms)) co_return;
   const WallMs date = clock_.Steady() + steps;
   const bool witnessed =
       peer && ClocksAgree(peer->machines_ms, date) && ClocksAgree(peer->civil_ms, date);

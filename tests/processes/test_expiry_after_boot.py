@@ -10,11 +10,11 @@ from harness import ClusterClient, ReplyError, wait_until
 OUTAGE_MS = 600_000
 
 
-def boot_later(site):
-    """Returns a client, once the site serves again with its clocks ten minutes on."""
+def boot_later(site, skew_ms=OUTAGE_MS):
+    """Returns a client, once the site serves again with its clocks so far on."""
     nodes = site.processes("node")
     skew = site.dir / "skew"
-    skew.write_text(str(OUTAGE_MS))
+    skew.write_text(str(skew_ms))
     for node in nodes:
         site.kill(node["name"])
         (site.dir / node["data_dir"] / "clock").unlink(missing_ok=True)  # As after a boot.
@@ -116,6 +116,28 @@ def test_a_length_that_the_dates_deny_needs_force(init_site):
     assert client.call("GET", "lease") is None
 
 
+def test_dates_that_went_back_for_one_log_settle_none(init_site):
+    site = init_site("east", "--role", "primary", "--nodes", 3, "--logs", 2).start_all()
+    writes = [("SET", key, 1) for key in "ab"]  # One in each log.
+    site.client().pipeline(writes)
+    boot_later(site, -OUTAGE_MS).pipeline(writes)
+    site.run("settle-outage", "--log", 0, "--outage", "0s", "--yes")
+    assert "--force" in site.run("settle-outage", "--outage", "3s", "--yes", expect=1).stderr
+    boot_later(site, -OUTAGE_MS).pipeline(writes)
+    assert "the date went back" in site.run("settle-outage", "--yes", expect=1).stderr
+    assert "Settled 1 of 1" in site.run("settle-outage", "--log", 0, "--yes").stdout
+
+
+def test_no_deadline_is_compared_with_a_guess(init_site):
+    site = init_site("east", "--role", "primary", "--nodes", 3, "--logs", 1).start_all()
+    site.client().call("SET", "lease", "held", "EX", 3600)
+    client = boot_later(site)
+    for option in ("GT", "LT"):
+        with pytest.raises(ReplyError, match="nothing has measured"):
+            client.call("EXPIRE", "lease", 3200, option)
+    assert [client.call("EXPIRE", "lease", seconds, "GT") for seconds in (60, 3600)] == [0, 1]
+
+
 def test_idle_times_count_an_outage_and_may_begin_inside_it(init_site):
     site = init_site("east", "--role", "primary", "--nodes", 3, "--logs", 1).start_all()
     site.client().pipeline([
@@ -149,3 +171,9 @@ def test_a_branchs_outage_is_settled_by_its_name(init_site):
     assert "no branch named" in site.run("settle-outage", "--branch", "dril", expect=1).stderr
     assert "Settled 1 of 1" in site.run("settle-outage", "--branch", "drill", "--yes").stdout
     assert [drill.call("GET", key) for key in ("token", "lease")] == [None, b"1"]
+
+    site.client().call("SET", "after", 1)
+    site.run("branch", "create", "later")
+    refusal = site.run("settle-outage", "--branch", "later", "--yes", expect=1).stderr
+    assert "came before the branch's moment" in refusal
+    site.run("settle-outage", "--branch", "later", "--outage", "10min", "--yes")

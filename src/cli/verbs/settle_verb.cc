@@ -49,13 +49,21 @@ void RequireSameOutages(std::vector<LogStatus> logs) {
 
 // Nothing brings an expired key back, so a slip of the hand must not be enough to expire it.
 void RequireSupportOfDates(const std::vector<LogStatus>& logs, int64_t outage_ms) {
-  for (const LogStatus& log : logs) {
-    const int64_t by_dates_ms = log.open_gaps.value().TotalByDatesMs();
-    if (outage_ms <= by_dates_ms + kSameOutageMs) continue;
-    Fail(Fault::kRefused,
-         "that is longer than the {}s that the dates show, so nothing was changed; give no more "
-         "than that, or add --force if the clocks have fallen behind",
-         by_dates_ms / 1000);
+  const auto by_dates = [](const LogStatus& log) { return log.open_gaps.value().TotalByDatesMs(); };
+  const int64_t by_dates_ms = std::ranges::min(logs | std::views::transform(by_dates));
+  if (outage_ms <= by_dates_ms) return;
+  Fail(Fault::kRefused,
+       "that is longer than the {}s that the dates show, so nothing was changed; give no more "
+       "than that, or add --force if the clocks have fallen behind",
+       by_dates_ms / 1000);
+}
+
+// Logs learn of wrong clocks a moment apart, so one that doubts the dates speaks for all.
+void RequireUsableDates(Admin& admin, const std::vector<LogStatus>& logs) {
+  const auto describe = [&](size_t i) { return admin.CallOwner(DescribeLog{logs[i].id}); };
+  for (auto& log : admin.Run(Admin::ForEach<LogDescription>("", logs.size(), describe))) {
+    Term term = log->history.TimesAt(log->end.position);
+    term.gaps.SettleByDates(term.AheadOfDate());
   }
 }
 
@@ -102,12 +110,10 @@ class SettleOutage : public Verb {
     if (outage_ms && !force_) RequireSupportOfDates(logs, *outage_ms);
     Describe(logs, outage_ms);
     if (!yes_) Fail(Fault::kInvalid, "nothing was changed; confirm that length with --yes");
+    if (!outage_ms) RequireUsableDates(admin, logs);
 
     const auto settle = [&](size_t i) {
-      const OpenGaps& gaps = logs[i].open_gaps.value();
-      SettleGaps request{logs[i].id, gaps.spell, outage_ms};
-      if (outage_ms && !force_) request.outage_ms = std::min(*outage_ms, gaps.TotalByDatesMs());
-      return admin.CallOwner(request);
+      return admin.CallOwner(SettleGaps{logs[i].id, logs[i].open_gaps.value().spell, outage_ms});
     };
     size_t settled = 0;
     for (const auto& outcome : admin.Run(Admin::ForEach<Empty>("settle", logs.size(), settle))) {

@@ -12,6 +12,8 @@ constexpr int64_t kDateNoiseMs = 5;
 constexpr int64_t kRoundingMs = 2;
 constexpr Duration kAgreementWait = 2s;
 constexpr Duration kPeerMemory = 10min;
+// A site that has booted passes for another, so its old clocks must not count for long.
+constexpr Duration kOtherPeersMemory = 10s;
 
 }  // namespace
 
@@ -76,9 +78,26 @@ Task<> ClusterClock::AwaitAgreed() {
   }
 }
 
+void ClusterClock::HearPeer(SiteTime time) {
+  std::erase_if(peers_, [&time](const auto& peer) {
+    return peer.first.base.IsSameAs(time.base) || Now() - peer.second > kOtherPeersMemory;
+  });
+  peers_.emplace_back(time, Now());
+}
+
 std::optional<SiteTime> ClusterClock::Peer() const {
-  if (!peer_ || Now() - peer_->second > kPeerMemory) return std::nullopt;
-  return peer_->first.Plus((Now() - peer_->second) / 1ms);
+  if (peers_.empty() || Now() - peers_.back().second > kPeerMemory) return std::nullopt;
+  return peers_.back().first.Plus((Now() - peers_.back().second) / 1ms);
+}
+
+MsRange ClusterClock::PeersAheadOfDate() const {
+  MsRange ahead;
+  if (!Peer()) return ahead;
+  for (const auto& [time, heard_at] : peers_) {
+    const int64_t ms = time.machines_ms + (Now() - heard_at) / 1ms - Civil();
+    ahead = {std::min(ahead.least_ms, ms), std::max(ahead.most_ms, ms)};
+  }
+  return ahead;
 }
 
 void ClusterClock::Set(TimeBase base, SteadyFix fix, bool agreed) {

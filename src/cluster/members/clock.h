@@ -91,9 +91,11 @@ class ClusterClock {
   Task<> AwaitAgreed();
 
   // Notes another site's times as of now, as a witness for or against a step of the date.
-  void HearPeer(SiteTime time) { peer_ = {time, Now()}; }
+  void HearPeer(SiteTime time);
   // The last of those as they would be now, if they were heard lately.
   std::optional<SiteTime> Peer() const;
+  // How far the machines of that site, and of any heard just before it, are ahead. It includes 0.
+  MsRange PeersAheadOfDate() const;
 
   // These are the keeper's.
   const SteadyFix& fix() const { return fix_.value(); }
@@ -113,8 +115,8 @@ class ClusterClock {
   bool agreed_ = true;
   std::optional<int64_t> machines_ahead_ms_;  // At most, of this ruler.
   RulerId machines_ruler_{};
-  std::optional<int64_t> date_lead_ms_;  // Follows them while they agree with the date.
-  std::optional<std::pair<SiteTime, Instant>> peer_;
+  std::optional<int64_t> date_lead_ms_;              // Follows them while they agree with the date.
+  std::vector<std::pair<SiteTime, Instant>> peers_;  // One for each site, the latest last.
   Signal set_;
 };
 

@@ -120,8 +120,11 @@ void Expire(const Call& call) {
   const ExpiryCondition condition = ParseCondition(call.args.subspan(3));
   const Deadline when = DeadlineOf(call, IntegerArg(call.args[2]), kUnit);
   const Key key = call.data.Get(name);
-  if (key.type == kNone || !condition.Holds(call.data.time().LikelyEnd(key.deadline), when.at_ms))
-    return call.reply.Integer(0);
+  if (key.type == kNone) return call.reply.Integer(0);
+  const LogTime& time = call.data.time();
+  const bool holds = condition.Holds(time.SureEnd(key.deadline), when.at_ms);
+  if (holds != condition.Holds(time.EarliestEnd(key.deadline), when.at_ms)) LogTime::FailInDoubt();
+  if (!holds) return call.reply.Integer(0);
   if (HasPassed(call, when)) {
     call.data.Delete(name);
   } else {

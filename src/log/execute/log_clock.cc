@@ -17,7 +17,7 @@ SpellId NewSpell() { return SpellId{Random() | 1}; }
 Gap GapAfter(const Term& term, WallMs at_ms) {
   return {.spell_before = term.spell(),
           .at_ms = at_ms,
-          .ahead_of_date_ms = term.AheadOfDate(),
+          .ahead_of_date_ms = term.AheadOfDate() - term.gaps.date_lag_ms.value_or(0),
           .counted_ms = term.doubted_ms,
           .date_was_denied = term.gaps.date_is_denied,
           .setback_ms = term.gaps.setback_ms};
@@ -102,6 +102,9 @@ WallMs LogClock::Now() const { return site().Steady() + SureLead(); }
 
 WallMs LogClock::Tick() {
   reached_ms_ = std::max({reached_ms_, site().Latest() + SureLead(), entries_.end().time_ms});
+  // As LeastTime was, even if this node's error has shrunk since.
+  const std::vector<Gap>& gaps = TimedTerm().gaps.remembered;
+  if (!gaps.empty()) reached_ms_ = std::max(reached_ms_, gaps.back().at_ms + 1);
   return reached_ms_;
 }
 
@@ -148,14 +151,34 @@ LogClock::Timing LogClock::Wanted() const {
   const int64_t behind_ms =
       std::max(reached_ms_, entries_.end().time_ms) - site().Latest() - timing.lead_ms;
   if (behind_ms > kClockToleranceMs) timing.lead_ms += behind_ms;
-  const int64_t kept_ms = timing.lead_ms - term.AheadOfDate();
-  if (std::abs(kept_ms - timing.date_lead_ms) <= kDateNoiseMs &&
-      !site().IsSurelyAheadOfDate(kept_ms)) {
-    timing.date_lead_ms = kept_ms;
-  }
+  KeepDate(term, timing);
   Measure(timing);
   timing.gaps.date_is_denied = IsDateDenied();
   return timing;
+}
+
+void LogClock::KeepDate(const Term& term, Timing& timing) const {
+  int64_t kept_ms = timing.lead_ms - term.AheadOfDate();
+  // A site with slower clocks may have pulled the date back, which this one need not keep to.
+  if (timing.gaps.spell != term.gaps.spell) {
+    for (const Term& earlier : directory_.state().history.terms) {
+      const int64_t earlier_ms = timing.lead_ms - earlier.AheadOfDate();
+      if (earlier.gaps.count() == timing.gaps.count() && earlier_ms > kept_ms &&
+          earlier_ms <= timing.date_lead_ms) {
+        kept_ms = earlier_ms;
+        timing.gaps.date_lag_ms.reset();
+      }
+    }
+  }
+  const int64_t lag_ms = timing.date_lead_ms - kept_ms;
+  if (std::abs(lag_ms) > kDateNoiseMs || site().IsSurelyAheadOfDate(kept_ms)) {
+    return timing.gaps.date_lag_ms.reset();
+  }
+  timing.date_lead_ms = kept_ms;
+  if (lag_ms > timing.gaps.date_lag_ms.value_or(0) &&
+      directory_.state().settings.level >= FormatLevel::kSafeguards) {
+    timing.gaps.date_lag_ms = lag_ms;
+  }
 }
 
 void LogClock::Measure(Timing& timing) const {
@@ -218,7 +241,7 @@ bool LogClock::IsDateDenied() const {
 
 int64_t LogClock::DateBehindMs() const {
   const SiteTime own = site().Read();
-  const WallMs peers_ms = site().Peer().value_or(own).machines_ms;
+  const WallMs peers_ms = own.civil_ms + site().PeersAheadOfDate().most_ms;
   const WallMs latest_ms = std::max({own.civil_ms, own.machines_ms, peers_ms});
   return ClocksAgree(latest_ms, own.civil_ms) ? 0 : latest_ms - own.civil_ms;
 }
@@ -239,6 +262,7 @@ LogTime LogClock::TimeForRead(Position position, WallMs now_ms, bool is_primary)
   time.ahead_of_date_ms = term.AheadOfDate();
   time.gaps = term.gaps;
   time.doubts = is_primary;
+  time.level = directory_.state().settings.level;
   if (!is_primary) return time;
   const Timing timing = Wanted();
   time.ahead_of_date_ms = timing.AheadOfDate();
@@ -329,6 +353,14 @@ void LogClock::Hear(Lead least, std::optional<int64_t> slack_ms) {
   }
 }
 
+bool LogClock::HasInheritedOpenGap(const Gaps& gaps) const {
+  const DirectoryState& state = directory_.state();
+  const auto open =
+      std::ranges::find_if(gaps.remembered, [](const Gap& gap) { return !gap.length_ms; });
+  return state.fork && gaps.forgotten + (open - gaps.remembered.begin()) <
+                           state.history.TimesAt(state.fork->position).gaps.count();
+}
+
 void LogClock::Settle(SpellId spell, std::optional<int64_t> total_ms) {
   Timing timing = Wanted();
   if (timing.gaps.spell != spell) Fail(Fault::kRefused, "there has been another outage meanwhile");
@@ -338,11 +370,16 @@ void LogClock::Settle(SpellId spell, std::optional<int64_t> total_ms) {
          "the cluster's date differs from its machines' clocks, so it cannot tell the length; wait "
          "until `harbor status` names no clock, or give the length with --outage");
   }
-  if (const auto peer = site().Peer();
-      !total_ms && peer && !ClocksAgree(peer->machines_ms, site().Civil())) {
+  const MsRange peers = site().PeersAheadOfDate();
+  if (!total_ms && (!ClocksAgree(peers.least_ms, 0) || !ClocksAgree(peers.most_ms, 0))) {
     Fail(Fault::kRefused,
          "the cluster's date differs from another site's clocks, so it cannot tell the length; "
          "correct the clocks, or give the length with --outage");
+  }
+  if (!total_ms && HasInheritedOpenGap(timing.gaps)) {
+    Fail(Fault::kRefused,
+         "the outage came before the branch's moment, and nothing confirms the date of that; give "
+         "the length with --outage");
   }
   total_ms ? timing.gaps.SettleAs(*total_ms) : timing.gaps.SettleByDates(timing.AheadOfDate());
   settled_ = std::move(timing.gaps);

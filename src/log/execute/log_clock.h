@@ -93,6 +93,8 @@ class LogClock {
   int64_t DateBehindMs() const;
   Instant EndSeenAt() const;
   Timing Wanted() const;
+  void KeepDate(const Term& term, Timing& timing) const;
+  bool HasInheritedOpenGap(const Gaps& gaps) const;
   void Measure(Timing& timing) const;
 
   LogContext& context_;

@@ -101,6 +101,7 @@ std::optional<OpenGaps> Gaps::Unmeasured(int64_t ahead_of_date_ms) const {
 }
 
 void Gaps::Add(Gap gap, SpellId spell_after, FormatLevel level) {
+  const Lapse so_far = RememberedSince(0, gap.ahead_of_date_ms, 0);
   remembered.push_back(gap);
   spell = spell_after;
   if (remembered.size() <= kMostRemembered) return;
@@ -109,6 +110,8 @@ void Gaps::Add(Gap gap, SpellId spell_after, FormatLevel level) {
     length.unsure_ms +=
         std::max<int64_t>(remembered[0].ahead_of_date_ms - remembered[1].ahead_of_date_ms, 0);
   }
+  if (so_far.most_ms)
+    length.shared_ms = std::min(length.shared_ms, *so_far.most_ms - so_far.least_ms);
   forgotten_ms += length.sure_ms + length.unsure_ms;
   ++forgotten;
   remembered.erase(remembered.begin());

@@ -54,8 +54,8 @@ struct GapLength {
   HARBOR_FIELDS(sure_ms, unsure_ms, shared_ms);
 };
 
-using GapLengths = Added<std::vector<GapLength>>;
-inline bool operator==(const GapLengths& one, const GapLengths& other) {
+template <class T>
+bool operator==(const Added<T>& one, const Added<T>& other) {
   return one && other ? *one == *other : !one && !other;
 }
 
@@ -96,8 +96,10 @@ struct Gaps {
   bool date_is_denied = false;
   // The most by which changes of ruler have set the present spell's time back, in all.
   int64_t setback_ms = 0;
-  // Of the latest forgotten ones, so that forgetting a gap changes no key's Lapse.
-  GapLengths forgotten_lengths;
+  // Of the latest forgotten ones, so that a measured gap goes on counting.
+  Added<std::vector<GapLength>> forgotten_lengths;
+  // The most by which the term's date is behind the site's. No later gap may count that.
+  Added<int64_t> date_lag_ms;
 
   uint32_t count() const { return forgotten + remembered.size(); }
   // Of the gaps after the first `passed`. Other clocks are `date_behind_ms` later than the date.
@@ -117,7 +119,7 @@ struct Gaps {
 
   bool operator==(const Gaps&) const = default;
   HARBOR_FIELDS(spell, remembered, forgotten, forgotten_ms, date_is_denied, setback_ms,
-                forgotten_lengths);
+                forgotten_lengths, date_lag_ms);
 
  private:
   Lapse RememberedSince(size_t first, int64_t ahead_of_date_ms, int64_t date_behind_ms) const;

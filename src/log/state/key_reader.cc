@@ -31,10 +31,7 @@ LogTime::Fate KeyReader::FateOf(Deadline deadline) {
 
 bool KeyReader::Hides(Deadline deadline) {
   const LogTime::Fate fate = FateOf(deadline);
-  if (fate == LogTime::Fate::kInDoubt) {
-    Fail(Fault::kUnavailable,
-         "a key may have expired during an outage that nothing has measured; see 'harbor status'");
-  }
+  if (fate == LogTime::Fate::kInDoubt) LogTime::FailInDoubt();
   if (fate == LogTime::Fate::kLive) RequireFinished(deadline);
   return fate == LogTime::Fate::kExpired;
 }

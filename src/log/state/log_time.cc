@@ -29,6 +29,16 @@ WallMs LogTime::LikelyEnd(Deadline deadline) const {
   return EarlierBy(deadline, gaps.Since(deadline.gaps, ahead_of_date_ms).likely_ms);
 }
 
+WallMs LogTime::EarliestEnd(Deadline deadline) const {
+  const Lapse lapse = gaps.Since(deadline.gaps, ahead_of_date_ms, date_behind_ms);
+  return EarlierBy(deadline, lapse.most_ms.value_or(deadline.at_ms));
+}
+
+void LogTime::FailInDoubt() {
+  Fail(Fault::kUnavailable,
+       "a key may have expired during an outage that nothing has measured; see 'harbor status'");
+}
+
 WallMs LogTime::DateOf(Deadline deadline) const {
   if (deadline.never()) return 0;
   WallMs date_ms = 0;

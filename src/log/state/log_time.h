@@ -32,6 +32,9 @@ struct LogTime {
   WallMs LikelyEnd(Deadline deadline) const;
   // The latter as a date.
   WallMs DateOf(Deadline deadline) const;
+  // From when the deadline may have passed. 0 for never.
+  WallMs EarliestEnd(Deadline deadline) const;
+  [[noreturn]] static void FailInDoubt();
 
   WallMs now_ms;
   int64_t ahead_of_date_ms = 0;
@@ -42,7 +45,7 @@ struct LogTime {
   bool date_is_denied = false;
   // By how much those clocks, or another site's, are later than the date.
   int64_t date_behind_ms = 0;
-  FormatLevel level = FormatLevel::kNewest;  // Of what is written at this moment.
+  FormatLevel level = FormatLevel::kNewest;
 };
 
 }  // namespace harbor

@@ -220,21 +220,25 @@ TEST(Gaps, StoreNoLengthsBelowTheirLevel) {
   EXPECT_EQ(lapse.most_ms, lapse.least_ms + kMinute);
 }
 
-TEST(Stamps, BelowTheirLevelArePlainTimesAndNeverTooOld) {
+TEST(Gaps, ThatWereSettledTogetherDoubtNoMoreOnceTheyAreForgotten) {
+  Watched log;
+  log.Outage(600 * kMinute);
+  const Deadline lease = log.time.After(300 * kMinute);
+  while (log.time.gaps.forgotten < 3) {
+    log.Outage(kMinute);
+    log.time.gaps.SettleByDates(log.time.ahead_of_date_ms);
+    ASSERT_EQ(log.time.Judge(lease), kLive);
+  }
+}
+
+TEST(Stamps, BelowTheirLevelArePlainTimesThatKeepTheGivenDate) {
   Watched log;
   log.time.level = FormatLevel::kCollections;
-  const WallMs began_ms = log.time.Date();
-  for (int outages = 0; outages < 2; ++outages) {
-    log.Pass(3 * kMinute);
-    log.Outage(2 * kMinute - 1);
-    log.Pass(1);
-  }
-  // The site was off in minutes 3 to 5, and 8 to 10.
-  for (const auto [given, kept] : {std::pair{1, 1}, {4, 5}, {6, 6}, {9, 10}, {10, 10}}) {
-    const WallMs stamp = StampOfDate(began_ms + given * kMinute, log.time);
-    EXPECT_GT(stamp, 0);
-    EXPECT_EQ(DateOfStamp(stamp, log.time), began_ms + kept * kMinute);
-  }
+  log.Outage(10 * kMinute);
+  const WallMs date_ms = log.time.Date() - 5 * kMinute;
+  const WallMs stamp = StampOfDate(date_ms, log.time);
+  EXPECT_EQ(stamp, log.time.now_ms - 5 * kMinute);
+  EXPECT_EQ(DateOfStamp(stamp, log.time), date_ms);
 }
 
 TEST(Deadline, KeepsItsOldBytesUntilTheFirstGap) {

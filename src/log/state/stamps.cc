@@ -8,20 +8,6 @@ constexpr WallMs kBackdated = -(WallMs{1} << 62);
 constexpr WallMs kSpan = WallMs{1} << 44;
 constexpr WallMs kMostGaps = WallMs{1} << 17;
 
-int64_t LapseMs(uint32_t passed, const LogTime& time) {
-  return time.gaps.Since(passed, time.ahead_of_date_ms).likely_ms;
-}
-
-// `at_ms` is in the log's present time.
-WallMs PlainStamp(WallMs at_ms, const LogTime& time) {
-  const Gaps& gaps = time.gaps;
-  WallMs stamp = at_ms;
-  for (size_t i = gaps.remembered.size(); i-- > 0 && stamp <= gaps.remembered[i].at_ms;) {
-    stamp = std::min(at_ms + LapseMs(gaps.forgotten + i, time), gaps.remembered[i].at_ms + 1);
-  }
-  return stamp;
-}
-
 }  // namespace
 
 WallMs StampOfDate(WallMs date_ms, const LogTime& time) {
@@ -29,11 +15,12 @@ WallMs StampOfDate(WallMs date_ms, const LogTime& time) {
   const WallMs at_ms = date_ms + time.ahead_of_date_ms;
   if (gaps.remembered.empty() || at_ms > gaps.remembered.back().at_ms) return at_ms;
   const bool fits = gaps.count() < kMostGaps && std::abs(at_ms) < kSpan / 2;
-  if (!fits || time.level < FormatLevel::kSafeguards) return PlainStamp(at_ms, time);
+  if (!fits || time.level < FormatLevel::kSafeguards) return at_ms;
   return kBackdated + gaps.count() * kSpan + kSpan / 2 + at_ms;
 }
 
 WallMs DateOfStamp(WallMs stamp, const LogTime& time) {
+  if (time.level < FormatLevel::kSafeguards) return stamp - time.ahead_of_date_ms;
   const auto is_before = [stamp](const Gap& gap) { return gap.at_ms < stamp; };
   WallMs at_ms = stamp;
   uint32_t passed = time.gaps.forgotten + std::ranges::count_if(time.gaps.remembered, is_before);
@@ -41,7 +28,7 @@ WallMs DateOfStamp(WallMs stamp, const LogTime& time) {
     at_ms = (stamp - kBackdated) % kSpan - kSpan / 2;
     passed = (stamp - kBackdated) / kSpan;
   }
-  return at_ms - LapseMs(passed, time) - time.ahead_of_date_ms;
+  return at_ms - time.gaps.Since(passed, time.ahead_of_date_ms).likely_ms - time.ahead_of_date_ms;
 }
 
 }  // namespace harbor

@@ -11,7 +11,7 @@
 
 namespace harbor {
 
-// Below FormatLevel::kSafeguards, a date inside a gap becomes that of the gap's end.
+// Below FormatLevel::kSafeguards, a stamp means what it does to 0.4.0, which counts no gap.
 WallMs StampOfDate(WallMs date_ms, const LogTime& time);
 WallMs DateOfStamp(WallMs stamp, const LogTime& time);
 

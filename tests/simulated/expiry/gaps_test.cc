@@ -104,6 +104,18 @@ TEST(Gap, MayBeAsLongAsThePeersClocksSayAndIsNotSettledAgainstThem) {
   }
 }
 
+TEST(Gap, MayBeAsLongAsEitherPeersClocksSay) {
+  PowerCut cut(Topology::kFanOut);
+  cut.Skew(cut.dr(), -8min);
+  cut.Restart(cut.dr(), /*new_boot=*/true);
+  cut.Restart(cut.site("far"), /*new_boot=*/true);
+  cut.BootPrimary(-8min);
+  cut.world().fabric().Cut("primary", "far");
+  cut.RunFor(3s);
+  EXPECT_EQ(cut.FateOf(cut.primary(), "token"), kInDoubt);
+  EXPECT_TRUE(cut.SettleOutage(cut.primary()).Is(Fault::kRefused));
+}
+
 TEST(Gap, IsNotBoundedByADateThatTheMachinesDeniedBeforeIt) {
   Clocks clocks(TwoLogs(Topology::kAlone));
   Site& site = clocks.primary();

@@ -75,6 +75,45 @@ TEST(DatedDeadline, KeepsItsDateThroughSlowAnswersRestartsAndAPromotion) {
   EXPECT_EQ(Look(clocks, clocks.dr()).date_ms, date_ms);
 }
 
+TEST(DatedDeadline, HasItsDateAgainAfterAVisitToSlowerClocks) {
+  Clocks clocks;
+  Site& site = clocks.primary();
+  clocks.Skew(clocks.dr(), -60ms);
+  const WallMs date_ms = WallNow() + 1h / 1ms;
+  clocks.SetUntil(site, "lease", date_ms);
+  Operator user(clocks);
+  user.Complete("switchover", [&] { return user.Switchover(site, clocks.dr()); });
+  clocks.RunFor(3s);
+  user.Complete("switchover", [&] { return user.Switchover(clocks.dr(), site); });
+  clocks.RunFor(3s);
+  EXPECT_EQ(Look(clocks, site).date_ms, date_ms);
+}
+
+TEST(DatedDeadline, FollowsSmallStepsThatAddUpToALargeOne) {
+  Clocks clocks(TwoLogs(Topology::kAlone));
+  clocks.Skew(clocks.primary(), -600ms);
+  clocks.RunFor(4s);
+  clocks.Skew(clocks.primary(), -1200ms);
+  clocks.RunFor(40s);
+  EXPECT_LE(DateAheadMs(clocks, -1200ms), kRoundingMs);
+}
+
+TEST(TimeToLive, IsNotCutByADateThatLaggedBeforeASettledOutage) {
+  Clocks clocks(TwoLogs(Topology::kAlone));
+  Site& site = clocks.primary();
+  clocks.Skew(site, 90ms);
+  clocks.RunFor(3s);
+  const WallMs end_ms = WallNow() + 1h / 1ms;
+  clocks.SetFor(site, "lease", 1h);
+  clocks.Stop(site, /*new_boot=*/true);
+  clocks.RunFor(5s);
+  site.BootStopped();
+  clocks.RunFor(3s);
+  ASSERT_TRUE(clocks.SettleOutage(site).ok());
+  const int64_t left_ms = Look(clocks, site).most_left_ms;
+  EXPECT_LE(end_ms - WallNow() - left_ms, kRoundingMs);
+}
+
 // A node that has restarted is unsure of the time until it gets a quick answer.
 TEST(TimeToLive, IsNotShortOnANodeThatIsUnsureOfTheTime) {
   Clocks clocks(TwoLogs(Topology::kAlone));
