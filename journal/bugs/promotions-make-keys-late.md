@@ -2,7 +2,7 @@
 
 **Found by** a model checking a record of requests.
 
-**Showed** After a switchover and its return over a link of 40 ms, keys were 45 ms late. That adds up for older keys. For new keys that are given a date it stays under 100 ms.
+**Showed** After a switchover and its return over a link of 40 ms, keys were 45 ms late. That adds up for older keys. For new keys that are given a date it stays under 100 ms. A deadline that moved 551 ms in a run of many switchovers fits this, but was not traced.
 
 **Cause** A standby knows the log's time only within a round trip, since nothing tells how that divides between the two ways. It takes the lower bound, so that no key expires early. The log then keeps its distance from the date, so that `PEXPIRETIME` stays what the client gave.
 

@@ -12,3 +12,5 @@ A node whose answers about the time were 30 ms slow also had its date 31 ms ahea
 **Test** `DatedDeadline.IsNotEarlyJustAfterARestartThatFollowsASmallStep` and `DatedDeadline.KeepsItsDateThroughSlowAnswersRestartsAndAPromotion`, which both failed before.
 
 **Cost** None.
+
+This also fits [the dates that came 150 ms early](restarted-ruler-expires-keys-early.md) after an overloaded standby had restarted and been promoted: a date that is so far behind moves `PEXPIRETIME` that way. That run was not reproduced.

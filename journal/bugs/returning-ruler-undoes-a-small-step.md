@@ -17,3 +17,4 @@ By reading, two more: a read that hid a key did not wait for the deadline to pas
 [A pause inside a comparison](pause-inside-a-clock-comparison.md), which was found later, would explain the first. That is not proved.
 
 A model later reproduced the second symptom. It paused three nodes of one process group, and let their parent end. The kernel sends `SIGHUP` to such an orphaned group, and all three ended with no message. So a script's shell that ends during a pause would explain it. The first run kept no exit codes, so that is not proved either.
+It also booted a primary 12 times with 0.4.1, and paused it eight times as it met its standby. No key was over 6 ms late, and no node ended.

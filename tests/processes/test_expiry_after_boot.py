@@ -177,3 +177,14 @@ def test_a_branchs_outage_is_settled_by_its_name(init_site):
     refusal = site.run("settle-outage", "--branch", "later", "--yes", expect=1).stderr
     assert "came before the branch's moment" in refusal
     site.run("settle-outage", "--branch", "later", "--outage", "10min", "--yes")
+
+
+@pytest.mark.xfail(strict=True, reason="status looks only at the cluster's own logs")
+def test_status_names_a_branchs_outage(init_site):
+    site = init_site("east", "--role", "primary", "--nodes", 3, "--logs", 1).start_all()
+    site.client().call("SET", "key", 1)
+    addresses = json.loads(site.run("branch", "create", "drill", "--json").stdout)["addresses"]
+    ClusterClient(addresses).call("SET", "own", 1)
+    boot_later(site).call("SET", "key", 2)
+    site.run("settle-outage", "--yes")
+    assert any(advice["topic"] == "outage" for advice in site.status()["advice"])
