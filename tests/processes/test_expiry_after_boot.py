@@ -1,5 +1,6 @@
 """Keys that expire, on a site that has just booted and has no peer to confirm its clocks."""
 
+import contextlib
 import json
 import time
 
@@ -165,7 +166,12 @@ def test_a_branchs_outage_is_settled_by_its_name(init_site):
     ClusterClient(addresses).call("SET", "own", 1)
     boot_later(site)
     drill = ClusterClient(addresses)
-    wait_until(lambda: drill.call("GET", "lease"), "the branch to serve")
+
+    def serves():
+        with contextlib.suppress(ReplyError, OSError):
+            return drill.call("SET", "own", 2) and drill.call("GET", "lease")
+
+    wait_until(serves, "the branch to serve")
     with pytest.raises(ReplyError, match="nothing has measured"):
         drill.call("GET", "token")
     assert "no branch named" in site.run("settle-outage", "--branch", "dril", expect=1).stderr

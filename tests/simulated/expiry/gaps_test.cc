@@ -64,6 +64,17 @@ TEST(Gap, IsMeasuredOnceThePeerIsBackInReachAndNoSooner) {
   cut.ExpectExactExpiry(cut.primary());
 }
 
+TEST(Gap, IsMeasuredByAPausedPeerAndStaysSoOnceThatIsResumed) {
+  PowerCut cut(Topology::kPair);
+  cut.primary().PausePeers(true);
+  cut.BootPrimary(0s);
+  cut.RunFor(30s);
+  EXPECT_EQ(cut.FateOf(cut.primary(), "token"), kExpired);
+  cut.primary().PausePeers(false);
+  cut.RunFor(10s);
+  cut.ExpectExactExpiry(cut.primary());
+}
+
 // The second shows that the peer also learns the time of the spell that it has no entry of.
 TEST(Gap, IsMeasuredByAPausedPeerAndSoIsTheNext) {
   PowerCut cut(Topology::kPair);

@@ -23,12 +23,12 @@ ExpiryJudge::Seen Look(Clocks& clocks, Site& site) {
   return seen;
 }
 
-TEST(DatedDeadline, IsNotEarlyAfterASmallStepOfTheClocks) {
+void ExpectDatesToHoldAfterSmallSteps(Duration wait) {
   Clocks clocks;
   Site& site = clocks.primary();
   for (const Duration skew : {-90ms, -100ms, -130ms}) {
     clocks.Skew(site, skew);
-    clocks.RunFor(2s);
+    clocks.RunFor(wait);
     EXPECT_LE(DateAheadMs(clocks, skew), kRoundingMs);
     clocks.SetUntil(site, "token", WallNow() + (3s + skew) / 1ms);
     clocks.RunFor(3s - 50ms);
@@ -36,6 +36,11 @@ TEST(DatedDeadline, IsNotEarlyAfterASmallStepOfTheClocks) {
     clocks.RunFor(60ms);
     EXPECT_FALSE(clocks.Has(site, "token"));
   }
+}
+
+TEST(DatedDeadline, IsNotEarlyAfterASmallStepOfTheClocks) {
+  ExpectDatesToHoldAfterSmallSteps(2s);
+  ExpectDatesToHoldAfterSmallSteps(45s);
 }
 
 TEST(DatedDeadline, IsNotEarlyJustAfterARestartThatFollowsASmallStep) {
