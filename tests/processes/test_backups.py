@@ -198,15 +198,23 @@ def test_a_follower_stores_nothing_while_its_folder_is_away(init_site, tmp_path)
     def is_restorable():
         return harbor("backup", "verify", folder, expect=None).returncode == 0
 
+    def refusals():
+        return log.read_text().count("has vanished")
+
     def is_missed():
+        is_settled = refusals() >= 3
         # A write that was under way may have made it again.
         shutil.rmtree(folder, ignore_errors=True)
         (folder / "NOT_MOUNTED").mkdir(parents=True, exist_ok=True)
-        return "has vanished" in log.read_text()
+        return is_settled
 
     try:
         wait_until(is_restorable)
         wait_until(is_missed)
+        site.client().call("SET", "late", 1)
+        before = refusals()
+        wait_until(lambda: refusals() >= before + 2, "two more rounds")
+        assert os.listdir(folder) == ["NOT_MOUNTED"]
         assert agent.poll() is None
     finally:
         agent.kill()

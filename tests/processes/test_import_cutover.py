@@ -217,6 +217,12 @@ def test_an_import_that_halts_in_its_pause_keeps_no_source_closed(target, server
         assert b"client|unpause" in call(source, "INFO", "all")
         call(source, "SET", "payment", 1)
         if fate == signal.SIGSTOP:
-            target.end(signal.SIGCONT)
+            target.running.send_signal(signal.SIGCONT)
+            if target.running.wait(120) != 0:
+                # On a slow machine, no later try may fit in so short a pause.
+                output = target.log.read_text()
+                assert target.running.returncode == 1 and "did not cut over" in output, output
+                assert not is_closed(source)
+                target.run(relay.address, *CUTOVER)
             assert is_closed(source)
             target.assert_same_as(source)

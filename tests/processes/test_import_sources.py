@@ -192,14 +192,17 @@ def test_a_run_of_very_large_elements_causes_no_eviction(target, servers, add, h
 
 
 @pytest.mark.parametrize("scripts", ["+@scripting", pytest.param(
-    "-@scripting", marks=pytest.mark.xfail(strict=True, reason="only a script tells its size"))])
+    "-@scripting", marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                                           reason="only a script tells its size"))])
 def test_an_element_that_cannot_fit_is_named(target, servers, scripts):
     source = servers.start("redis", "--maxmemory-policy", "allkeys-lru")
     call(source, "HSET", "k", "f", "x" * 12 * MIB)
     call(source, "ACL", "SETUSER", "default", scripts)
     leave_free(source, 4 * MIB)
-    assert "too little free memory" in target.run(source, expect=1)
-    assert info(source, "evicted_keys") == "0"
+    output = target.run(source, expect=1)
+    if info(source, "evicted_keys") != "0":
+        pytest.fail("the import made its source evict")
+    assert "too little free memory" in output
 
 
 def test_a_source_that_refuses_polls_for_lack_of_memory_is_still_followed(target, servers):

@@ -92,12 +92,15 @@ def test_the_source_stays_closed_after_a_failover_or_a_restart(target, servers):
             call(server, "SET", "late", 1)
 
 
-@pytest.mark.xfail(strict=True, reason="a server with no file keeps no setting")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="a server with no file keeps no setting")
 def test_a_source_with_no_file_stays_closed_after_a_restart(target, servers):
     source = servers.start("redis")
     target.run(source, *CUTOVER)
-    servers.restart(source)
     assert is_closed(source)
+    servers.restart(source)
+    if not is_closed(source):
+        pytest.fail("the restart reopened the source")
 
 
 @pytest.mark.parametrize("hindrance", ["no PUBSUB", "locked, and a replica left", "cut off"])
@@ -131,7 +134,8 @@ def test_a_replica_that_vanishes_with_its_sentinel_holds_a_cutover_up(target, se
     assert not is_closed(source.leader)
 
 
-@pytest.mark.xfail(strict=True, reason="it looks like any primary whose clients use Pub/Sub")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="it looks like any primary whose clients use Pub/Sub")
 def test_a_replaced_primary_that_kept_a_replica_is_not_closed(target, servers):
     source = Watched(servers)
     source.prepare()
@@ -139,6 +143,8 @@ def test_a_replaced_primary_that_kept_a_replica_is_not_closed(target, servers):
     source.promote()
     servers.kill(source.sentinel)
     make_replica(servers.start("redis"), of=source.leader)
+    if "Cut over in" in target.run(source.leader, *CUTOVER, expect=None):
+        pytest.fail("the replaced primary was cut over")
     target.run(source.leader, *CUTOVER, expect=1)
 
 

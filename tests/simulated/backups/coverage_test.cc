@@ -255,6 +255,16 @@ TEST(CoveredWrites, AChainThatWentOnFromAFilteredCopyIsRefusedThoughNoRunHasSeen
   EXPECT_EQ(run.ValueAt(run.fresh()), exact.value);
 }
 
+TEST(CoveredWrites, AChainThatWentOnFromAFilteredCopyStraightAfterItsOnlyRunIsRefused) {
+  Backups run(WithFilteredDr());
+  run.Must(run.BackUpFrom(run.primary()));
+  run.Change(run.primary());
+  PromoteDr(run);
+  run.RunFor(3s);
+  run.Must(GoOnRegardless(run));
+  EXPECT_TRUE(FailedWith(run.Attempt(run.Restore()), Fault::kRefused, "dr had a filter"));
+}
+
 TEST(CoveredWrites, ARoundThatOnlyBeganBeforeAFilteredPromotionShowsNothing) {
   Backups run(WithFilteredDr());
   run.Must(run.BackUpFrom(run.primary()));

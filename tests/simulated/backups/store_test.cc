@@ -236,7 +236,7 @@ TEST(PruningBackups, NoFailedEmptyOrPartialListingCostsTheLatestTime) {
   run.store.hides = [](const std::string& name) { return !name.starts_with(kPackFolder); };
   EXPECT_TRUE(run.Attempt(run.Prune(0s)).Is(Fault::kNotFound));
   run.store.hides = nullptr;
-  for (const std::string& folder : {kManifestFolder, kPackFolder, kPruningFolder}) {
+  for (const std::string& folder : {kIndexFolder, kManifestFolder, kPackFolder, kPruningFolder}) {
     run.store.before = [&](auto, const std::string& name) {
       if (name == folder) Fail(Fault::kIo, "no listing");
     };

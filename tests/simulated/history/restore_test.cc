@@ -157,15 +157,19 @@ TEST(Restores, GiveNoKeyALongerLife) {
   EXPECT_EQ(deploy.Get(deploy.primary(), "{b}used"), "nil");
 }
 
-TEST(Restores, LeaveNoPartOfALargeKeyWithoutItsDeadline) {
+void SpoilALargeKeyThatExpires(BadDeploy& deploy, Duration life) {
+  deploy.Do(deploy.primary(), true, [&](Transaction& data) {
+    StorePart(data, SampleKey(kLarge, KeyType::kList, 50, Bytes(100'000, 'v')));
+    data.SetExpiry(kLarge, data.time().After(life / 1ms));
+  });
+  deploy.order.time = deploy.Mark();
+  deploy.Set(deploy.primary(), kLarge, "bad");
+}
+
+void ExpectNoPartWithoutADeadline(const Plan& plan) {
   for (const Duration life : {3s, 3600s}) {
-    BadDeploy deploy;
-    deploy.Do(deploy.primary(), true, [&](Transaction& data) {
-      StorePart(data, SampleKey(kLarge, KeyType::kList, 50, Bytes(100'000, 'v')));
-      data.SetExpiry(kLarge, data.time().After(life / 1ms));
-    });
-    deploy.order.time = deploy.Mark();
-    deploy.Set(deploy.primary(), kLarge, "bad");
+    BadDeploy deploy(plan);
+    SpoilALargeKeyThatExpires(deploy, life);
     deploy.RunFor(4s);
     const auto command = deploy.RunTo(1);
     for (command->Resume(); !command->ended();) {
@@ -179,6 +183,37 @@ TEST(Restores, LeaveNoPartOfALargeKeyWithoutItsDeadline) {
     }
     EXPECT_EQ(deploy.restored.written, 1);
   }
+}
+
+TEST(Restores, LeaveNoPartOfALargeKeyWithoutItsDeadline) {
+  Plan plan = TwoLogs();
+  ExpectNoPartWithoutADeadline(plan);
+  plan.ceiling = FormatLevel{2};  // No mark of an unfinished key stands in for the deadline here.
+  ExpectNoPartWithoutADeadline(plan);
+}
+
+TEST(OpenBug, ALargeKeyWhoseRestoreWasKilledNeverExpires) {
+  BadDeploy deploy;
+  SpoilALargeKeyThatExpires(deploy, 1min);
+  const auto read_type = [&] {
+    std::optional<KeyType> type;
+    deploy.Do(deploy.primary(), false, [&](Transaction& data) {
+      try {
+        type = data.Get(kLarge).type;
+      } catch (const Error& error) {
+        EXPECT_TRUE(FailedWith(Result<>(error), Fault::kUnavailable, "partly restored"));
+      }
+    });
+    return type;
+  };
+  auto command = deploy.RunTo(1);
+  for (command->Resume(); read_type(); deploy.RunFor(1ms)) {
+    ASSERT_FALSE(command->ended());
+  }
+  command.reset();
+  deploy.RunFor(2min);
+  const bool has_expired = read_type() == KeyType::kNone;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_expired), "has_expired");
 }
 
 TEST(Restores, ShowNoLargeKeyHalfDoneThoughTheyAreKilled) {

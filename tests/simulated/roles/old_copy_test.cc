@@ -1,8 +1,10 @@
 // What a standby holds while it is reseeded.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cli/operate/key_source.h"
+#include "core/runtime/promise.h"
 #include "node/branch_shedding.h"
 #include "testkit/simulator/lost_etcd_fixture.h"
 #include "testkit/simulator/past_fixture.h"
@@ -44,6 +46,21 @@ TEST(Reseed, KeepsTheOldCopyUntilTheNewIsWhole) {
   run.intercept = nullptr;
   run.Await("the old copy's end", [&] { return dr.view().settings.branches.all.empty(); });
   EXPECT_GT(run.Status(dr).last, 0);
+}
+
+// The old copy is only a branch. The standby's log, which a promotion would serve, is empty.
+TEST(OpenBug, AReseedLeavesNoCopyToPromoteUntilItIsWhole) {
+  Scenario scenario;
+  Operator user(scenario);
+  scenario.AwaitWatermark(scenario.Write(5));
+  scenario.intercept = [](const Scenario::Message& message) {
+    return Scenario::Fate{.lost = ShipsEntries(message) || message.method == "mirror.seed"};
+  };
+  Scope command;
+  std::ignore = Start(command, user.Rejoin(scenario.dr(), scenario.primary(), /*reseed=*/true));
+  scenario.RunFor(20s);
+  const Position kept = scenario.Status(scenario.dr()).last;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(kept, 5), "kept");
 }
 
 }  // namespace
