@@ -6,14 +6,18 @@
 
 **Cause** A reign was stamped with its site's date. [The earlier fix](operators-clock-orders-promotions.md) had only moved the trust from one clock to a site's.
 
-**Fix** The stamp is the median of the logs' times, with their gaps. Every standby carries that time forward on its monotonic clocks, through all changes of role.
+**Fix** A stamp is the one before, plus the age of that reign. Sites carry the age on their steady clocks, and count the boots that it has crossed. Each takes it from any site with fewer.
 
-**Test** `Promote.IsOrderedByTheLogsTimeAndNotByItsSitesClocks`.
+A stamp whose age has crossed a boot is a guess. The invariant is that a guess decides nothing against the sites' own clocks. When two rivals meet, they compare how long ago each was promoted. If the winner is the older, or its stamp is still to come, it stops too, and the operator chooses.
 
-**Wrong guesses** At first a gap counted by the dates only until it was settled. A model testing the fix settled one as too short, which put a standby that had heard of it behind one that had not. The gaps now count for at least what the primary's dates make them.
+**Test** `Promote.IsOrdered*`, `TwoPromotions.*`, and `stamps.pml`.
 
-The same tester gave the primary slow clocks. A standby that had booted, or ran 0.4.0, then stamped on another scale than its rival. So a booted site now guesses from its own last lead, and the date is used until the upgrade is finalized.
+**Wrong guesses** The first fix stamped by the logs' time with their gaps. Settled gaps, a primary with slow clocks and [upgrades](promotions-are-misordered-around-an-upgrade.md) each broke that.
 
-**What remains** `OpenBug.ASiteThatBootsWithFastClocksOutranksALaterPromotion` shows the last of these. The scales still differ while only one of two standbys is finalized. After an outage, a step of the primary's date that only one standby has seen can misorder the two. A site whose machines have all booted, and that has heard from nobody since, must guess the outage from its date. It sees the same whether its clocks are fast or the outage was long.
+We weighed two other rules. The later primary could crown itself again, but an unasked promotion had lost confirmed writes before. Or both could always stop when they knew nothing of each other, but then any old site's return would stop production.
 
-**Cost** Two more fields in a log's description.
+**What remains** A site boots with fast clocks while it reaches no other, is promoted, and fails. It stays off for longer than its clocks were fast, and boots with right ones. Every byte and clock at both sites is then as if its first outage had been longer and its second shorter, and it had really been promoted last. In that case it must stand. `OpenBugOfTwoPromotions.ASecondOutageHidesThatTheEarlierHadFastClocks` shows this.
+
+Two more cases could be told, but are not. A wrong winner that has since handed over in a switchover is not stopped. And while neither site is finalized, dates decide, as in 0.4.0.
+
+**Cost** With wrong clocks at a boot, both sites may stop even where the order was right.

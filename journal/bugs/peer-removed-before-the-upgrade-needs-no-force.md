@@ -1,11 +1,15 @@
-# A peer that was removed on 0.4.0 is promoted without `--force` (open)
+# Around an upgrade, a peer that was not awaited needed no `--force`
 
-**Found by** a model testing the fixes to promotions.
+**Found by** two models testing the fixes to promotions.
 
-**Showed** Every site was finalized, and the removed peer was promoted without its primary's confirmed writes.
+**Showed** Three kinds of peer were promoted without their primary's confirmed writes: one that was removed on 0.4.0, any paused or removed one before `upgrade finalize`, and one that was still catching up when the sites were finalized.
 
-**Cause** By reading: `KeepAskingSilentSource` asks only once the site has stored some word of who is awaited, and this one never got any.
+**Cause** A site asked its source who is awaited only once it had some word of that, and there was none below level 3. The first word then took every unpaused peer to have been awaited always.
 
-**Tried** Nothing yet.
+**Fix** A primary that stores no word makes one from its settings. A standby without a stored word always asks its source. Below level 3 its nodes keep the answer in memory, and pass it to each other. The first stored word gives every peer the log's end as its goal.
 
-**Test** `OpenBug.APeerThatWasRemovedBeforeTheUpgradeNeedsNoForce` is an expected failure.
+**Test** `Levels.APeerThatWasRemovedBeforeTheUpgradeNeedsForce` and `TwoStandbysBeforeFinalizing.*`.
+
+**What remains** Nothing may be stored before `upgrade finalize`. Until then a site forgets the word if all its nodes restart out of reach of the others, and it has no goal while it catches up.
+
+**Cost** Until then, a few more small calls every 2 s.

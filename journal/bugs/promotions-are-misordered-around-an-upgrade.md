@@ -1,4 +1,4 @@
-# Around an upgrade, an earlier promotion can depose a later one (open)
+# Around an upgrade, an earlier promotion deposed a later one
 
 **Found by** a model testing the fixes to promotions.
 
@@ -6,6 +6,10 @@
 
 **Cause** [Ordering promotions by the logs' time](a-sites-clocks-order-promotions.md) made a second scale of stamps, which can be behind the date.
 
-**Tried** Nothing yet. That fix stays for now, because without it any standby's fast clocks do the same at any time.
+**Fix** That mechanism had been patched three times, and is gone. A stamp is now the one before, plus the age of that reign. So it is never behind a known stamp. No site has an age until the primary is finalized, and the first comes from the date of the first standby that asks.
 
-**Test** `OpenBug.ASiteThatIsNotFinalizedOutranksALaterPromotion` is an expected failure. The second case has none.
+**Test** `Promote.IsOrderedWhileOnlyOneStandbyIsFinalized`, `Promote.IsOrderedAfterAReignThatWasStampedBeforeTheUpgrade`, and `stamps.pml`.
+
+**Wrong guesses** The first age came from the primary's own date. A standby without an age was then on another scale again. `PRIMARYS_DATE` in the model shows that.
+
+**Cost** A field in the settings, which changes once or twice in each reign and after each boot of a site. Every 2 s one node asks each other site for its ages.

@@ -18,7 +18,7 @@ Task<> Resume(Cluster& cluster, Settings paused) {
   if (heir == nullptr) co_return;
   const Location found = co_await FindAtAnyAddress(cluster, *heir, LogId{});
   if (found.owner.empty()) co_return;
-  co_await cluster.network().Call(found.owner, CallOff{heir->id, paused.role.reserved()});
+  co_await cluster.network().Call(found.Owner(), CallOff{heir->id, paused.role.reserved()});
   co_await ChangeOwnSettings(cluster, [version = paused.version](Settings& settings) {
     if (settings.version == version) settings = Transition(settings, role_events::Resume{});
   });

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "mirror/known_sites.h"
 #include "mirror/own_settings.h"
 #include "mirror/peer_link.h"
 
@@ -11,30 +12,30 @@ namespace {
 constexpr Duration kRetryInterval = 2s;
 
 bool MayStore(const Settings& settings, const AwaitedPeers& heard) {
-  // Going back needs the settings to stay as they are.
   return settings.level >= FormatLevel::kSafeguards && !Reigns(settings) &&
-         !settings.role.Is<roles::GoingBack>() && IsNewsTo(settings, heard);
+         IsNewsTo(settings, heard);
+}
+
+// A receiver's promotion deposes nobody, so it does not change who is awaited either.
+bool Counts(Cluster& cluster, const Word& heard) {
+  const Settings& own = cluster.settings();
+  return heard && IsNewsTo(own, *heard) &&
+         (heard->primary == own.leader || !cluster.network().IsReceiver(heard->primary));
 }
 
 Task<Word> Hear(Cluster& cluster, Word heard) {
-  if (heard && MayStore(cluster.settings(), *heard)) {
-    co_await ChangeOwnSettings(cluster,
-                               [heard](Settings& settings) { StoreIfNews(settings, heard); });
+  if (!Counts(cluster, heard)) co_return WordToSend(cluster);
+  if (cluster.settings().level < FormatLevel::kSafeguards) {
+    KeepLater(cluster.unstored_word(), heard);
   }
+  co_await ChangeOwnSettingsIfNeeded(cluster,
+                                     [heard](Settings& settings) { StoreIfNews(settings, heard); });
   co_return WordToSend(cluster);
 }
 
-// Throws kUnreachable if none of the site's nodes answers.
 Task<Word> SwapWith(Cluster& cluster, std::vector<Address> site) {
-  Gather<Word> answers;
-  for (const Address& address : site) {
-    answers.Add(0, cluster.network().Call(address, SwapWord{WordToSend(cluster)},
-                                          {.timeout = SwapWord::kPatience}));
-  }
-  while (auto answer = co_await answers.Next()) {
-    if (answer->result.ok()) co_return std::move(*answer->result);
-  }
-  Fail(Fault::kUnreachable, "no node of the site answers");
+  return AskAnyNode(cluster, {.addresses = std::move(site)}, SwapWord{WordToSend(cluster)},
+                    SwapWord::kPatience);
 }
 
 Task<Word> Spread(Cluster& cluster, SpreadWord request) {
@@ -42,19 +43,18 @@ Task<Word> Spread(Cluster& cluster, SpreadWord request) {
   while (cluster.settings().version < request.settings_version && Now() < give_up) {
     co_await cluster.changed().Wait(give_up);
   }
-  const Settings own = cluster.settings();
   std::vector<std::vector<Address>> sites = std::move(request.others);
-  for (Peer& site : KnownSites(own)) {
+  for (Peer& site : KnownSites(cluster)) {
     sites.push_back(std::move(site.addresses));
   }
   Gather<Word> answers;
   for (std::vector<Address>& site : sites) {
     answers.Add(0, SwapWith(cluster, std::move(site)));
   }
-  Word latest = own.awaited;
+  Word latest = WordToSend(cluster);
   while (auto answer = co_await answers.Next(give_up)) {
     Word heard = answer->result.ok() ? std::move(*answer->result) : Word{};
-    if (heard && IsNewsTo(own, *heard)) KeepLater(latest, std::move(heard));
+    if (Counts(cluster, heard)) KeepLater(latest, std::move(heard));
   }
   co_return latest;
 }
@@ -70,9 +70,10 @@ Task<> KeepTellingPeers(OpenLog& open_log) {
     }
     own = cluster.settings();
     Gather<Word> answers;
-    for (size_t i = 0; own.awaited && i < own.peers.size(); ++i) {
+    const Word word = WordToSend(cluster);
+    for (size_t i = 0; word && i < own.peers.size(); ++i) {
       const Peer& peer = own.peers[i];
-      if (peer.id == ClusterId{} || known_by[peer.id] != own.awaited->ruled) {
+      if (peer.id == ClusterId{} || known_by[peer.id] != word->ruled) {
         answers.Add(i, SwapWith(cluster, peer.addresses));
       }
     }
@@ -90,16 +91,45 @@ Task<> KeepAskingSilentSource(OpenLog& open_log) {
     const Position seen = open_log.entries.last();
     co_await Sleep(kRetryInterval);
     const Settings& own = cluster.settings();
-    if (!own.TakesEntries() || !own.awaited || open_log.entries.last() != seen) continue;
+    if (!own.TakesEntries() || (own.awaited && open_log.entries.last() != seen)) continue;
     auto theirs = co_await Try(SwapWith(cluster, open_log.state().origin.addresses));
     if (theirs.ok()) std::ignore = co_await Try(Hear(cluster, std::move(*theirs)));
   }
 }
 
+// A word that is not stored must be with the nodes that `promote` asks, and outlast any restart
+// but that of them all.
+Task<> KeepSharingUnstoredWord(Cluster& cluster) {
+  while (true) {
+    co_await Sleep(kRetryInterval);
+    const Settings& own = cluster.settings();
+    if (own.awaited || own.followed.empty() || !own.TakesEntries()) continue;
+    Gather<Word> answers;
+    for (const NodeId node : FirstLiveNodes(cluster.view(), SpreadWord::kNodesAsked)) {
+      answers.Add(
+          0, cluster.Call(node, SwapWord{WordToSend(cluster)}, {.timeout = SwapWord::kPatience}));
+    }
+    while (auto answer = co_await answers.Next()) {
+      if (answer->result.ok()) std::ignore = co_await Try(Hear(cluster, *answer->result));
+    }
+  }
+}
+
+Word LatestWord(const Cluster& cluster) {
+  const Settings& own = cluster.settings();
+  if (own.awaited) return own.awaited;
+  if (Reigns(own)) return UnstoredWordOf(own);
+  // The next primary may run a release that gives no word.
+  const Word& heard = cluster.unstored_word();
+  const bool stands =
+      heard && IsNewsTo(own, *heard) && !own.followed.Supersedes(heard->ruled.reign);
+  return stands ? heard : Word{};
+}
+
 }  // namespace
 
 Word WordToSend(const Cluster& cluster) {
-  Word word = cluster.settings().awaited;
+  Word word = LatestWord(cluster);
   if (word && word->primary == cluster.settings().name) {
     word->primary_addresses = OriginFrom(cluster).addresses;
   }
@@ -114,21 +144,6 @@ void KeepLater(Word& known, Word heard) {
   if (heard && (!known || heard->ruled.IsAfter(known->ruled))) known = std::move(heard);
 }
 
-std::vector<Peer> KnownSites(const Settings& own) {
-  std::vector<Peer> sites = own.peers;
-  const auto add = [&](Peer site) {
-    if (site.name != own.name && std::ranges::count(sites, site.name, &Peer::name) == 0) {
-      sites.push_back(std::move(site));
-    }
-  };
-  if (!own.awaited) return sites;
-  add({own.awaited->primary, own.awaited->primary_addresses});
-  for (const AwaitedPeers::Entry& entry : own.awaited->peers) {
-    add({.name = entry.name, .addresses = entry.addresses, .id = entry.id});
-  }
-  return sites;
-}
-
 void ServeWords(RpcServer& server, Cluster& cluster) {
   server.Handle<SwapWord>(
       [&cluster](SwapWord request) { return Hear(cluster, std::move(request.word)); });
@@ -137,7 +152,8 @@ void ServeWords(RpcServer& server, Cluster& cluster) {
 }
 
 Task<> KeepSpreadingWord(OpenLog& open_log) {
-  return FirstOf(KeepTellingPeers(open_log), KeepAskingSilentSource(open_log));
+  return FirstOf(KeepTellingPeers(open_log), KeepAskingSilentSource(open_log),
+                 KeepSharingUnstoredWord(open_log.context.cluster));
 }
 
 }  // namespace harbor

@@ -23,6 +23,8 @@ struct SwapWord {
 // the latest.
 struct SpreadWord {
   static constexpr std::string_view kMethod = "node.spread_awaited";
+  // One may be cut off from the other sites, or dead and not yet marked.
+  static constexpr size_t kNodesAsked = 3;
   using Reply = Word;
 
   std::vector<std::vector<Address>> others;
@@ -33,9 +35,6 @@ struct SpreadWord {
 Word WordToSend(const Cluster& cluster);
 void StoreIfNews(Settings& settings, const Word& heard);
 void KeepLater(Word& known, Word heard);
-
-// The cluster's peers, and the other sites that its word names.
-std::vector<Peer> KnownSites(const Settings& own);
 
 void ServeWords(RpcServer& server, Cluster& cluster);
 

@@ -200,7 +200,7 @@ Task<> BatchSender::CollectReceipts() {
     receipt_at_ = Now();
     window_changed_.Notify();
     if (std::exchange(heir_, receipt.heir) != receipt.heir && !heir_.empty()) {
-      scope_.Spawn(link_.Connect(heir_));
+      scope_.Spawn(link_.Connect(PeerAt(terms_->sink.name, heir_)));
     }
   }
 }
@@ -243,8 +243,8 @@ Task<> BatchSender::CheckInWhileLanding() {
 Task<bool> BatchSender::CheckInAt(Address sink, Position due) {
   const CheckIn request{terms_->route, OriginFrom(cluster_), LagForSink(), clocks_.ForSink(), due};
   const Instant sent_at = Now();
-  auto time =
-      co_await Try(cluster_.network().Call(sink, request, {Priority::kCommit, kLeastPatience / 2}));
+  auto time = co_await Try(cluster_.network().Call(PeerAt(terms_->sink.name, sink), request,
+                                                   {Priority::kCommit, kLeastPatience / 2}));
   // One that waited for a connection or a takeover says little about the clocks.
   if (time.ok() && *time && sink == terms_->sink.owner) clocks_.HearSink(**time, sent_at);
   co_return time.ok();

@@ -64,7 +64,7 @@ Task<Duration> BatchesInFlight::CallLander(FlyingPtr flying, GrantId grant, LogI
   co_await PayForCopy(*flying);
   const Batch& batch = *flying->batch;
   const Future<Duration> receipt =
-      link_.bundler().Send(link_.LanderOf(stream).address,
+      link_.bundler().Send(PeerAt(sink_.name, link_.LanderOf(stream).address),
                            {.route = batch.route,
                             .stream = stream,
                             .lag_ms = batch.lag_ms,
@@ -158,7 +158,7 @@ Task<> BatchesInFlight::CallSink(FlyingPtr flying) {
   if (IsTinyAndPlain(chunk)) CompressIfPlain(chunk);
   *bytes_sent_ += chunk.bytes.size();
   flying->batch->route.pass_on = IsDoor(sink_);
-  Task<BatchReceipt> call = network_.Call(sink_.owner, *flying->batch, kBatchCall);
+  Task<BatchReceipt> call = network_.Call(sink_.Owner(), *flying->batch, kBatchCall);
   if (flying->sent.raw_bytes > kMostKeptBytes) flying->batch.reset();
   turn.reset();
   const Instant asked = Now();

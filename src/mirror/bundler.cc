@@ -25,12 +25,12 @@ std::vector<LandingBatch> BatchesIn(const Land& message) {
   return Unpack<Batches>(message.batches);
 }
 
-Future<Duration> Bundler::Send(const Address& lander, Parcel parcel) {
+Future<Duration> Bundler::Send(const Callee& lander, Parcel parcel) {
   if (waiting_.empty()) scope_.Spawn(SendNextTurn());
   const size_t bytes = parcel.batch.chunk.bytes.size();
   auto bundle = std::ranges::find_if(waiting_, [&](const Bundle& one) {
     return one.message.stream == parcel.stream && one.message.route.to == parcel.route.to &&
-           one.lander == lander && one.bytes + bytes <= kMaxLandingBytes;
+           one.lander.address == lander.address && one.bytes + bytes <= kMaxLandingBytes;
   });
   if (bundle == waiting_.end()) {
     bundle = waiting_.insert(bundle, {lander, {parcel.route, parcel.stream}});

@@ -21,12 +21,12 @@ class Bundler {
   Bundler(Network& network, const ShipRounds& rounds) : network_(network), rounds_(rounds) {}
 
   // Sends once the loop has done all else that is due. Yields how long the lander held the batch.
-  Future<Duration> Send(const Address& lander, Parcel parcel);
+  Future<Duration> Send(const Callee& lander, Parcel parcel);
   Instant last_sent_at() const { return last_sent_at_; }
 
  private:
   struct Bundle {
-    Address lander;
+    Callee lander;
     Land message;
     std::vector<LandingBatch> batches;
     std::vector<std::shared_ptr<uint64_t>> bytes_sent;  // For each batch, as is the next.

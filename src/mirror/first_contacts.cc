@@ -23,7 +23,8 @@ bool FirstContacts::HasAnswered(const Address& node) const {
   return answered != answered_at_.end() && Now() < answered->second + kStaysConnected;
 }
 
-Task<Location> FirstContacts::Ask(Address node, Locate request) {
+Task<Location> FirstContacts::Ask(Callee callee, Locate request) {
+  const Address& node = callee.address;
   const size_t most =
       std::max(kLeastUnderWay, kUnderWayInSite / (cluster_.view().members.size() + 1));
   const Instant give_up = Now() + patience();
@@ -31,14 +32,15 @@ Task<Location> FirstContacts::Ask(Address node, Locate request) {
     if (!co_await ended_.Wait(give_up)) Fail(Fault::kTimeout, "the peer's nodes do not answer");
   }
   // The handshake goes on even if the caller gives up.
-  co_return co_await Start(scope_, Call(std::move(node), request)).Get();
+  co_return co_await Start(scope_, Call(std::move(callee), request)).Get();
 }
 
-Task<Location> FirstContacts::Call(Address node, Locate request) {
+Task<Location> FirstContacts::Call(Callee callee, Locate request) {
+  const Address& node = callee.address;
   const bool is_first = !HasAnswered(node);
   if (is_first) ++under_way_[node];
   const Duration timeout = 1ms * request.wait_ms + (is_first ? patience() : kLocateTimeout);
-  auto answer = co_await Try(cluster_.network().Call(node, request, {.timeout = timeout}));
+  auto answer = co_await Try(cluster_.network().Call(callee, request, {.timeout = timeout}));
   if (answer.Is(Fault::kTimeout) || answer.Is(Fault::kUnreachable)) {
     answered_at_.erase(node);
   } else {

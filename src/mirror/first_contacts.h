@@ -16,14 +16,14 @@ class FirstContacts {
  public:
   explicit FirstContacts(Cluster& cluster) : cluster_(cluster) {}
 
-  // Waits for its turn, unless `node` has answered lately or is being called already.
-  Task<Location> Ask(Address node, Locate request);
+  // Waits for its turn, unless that node has answered lately or is being called already.
+  Task<Location> Ask(Callee callee, Locate request);
   // For a call that may need a new connection.
   Duration patience() const;
 
  private:
   bool HasAnswered(const Address& node) const;
-  Task<Location> Call(Address node, Locate request);
+  Task<Location> Call(Callee callee, Locate request);
 
   Cluster& cluster_;
   std::map<Address, Instant> answered_at_;

@@ -17,7 +17,7 @@ Task<> NamePredecessor(OpenLog& open_log, Location peer) {
   if (!came_from_it || peer.others.empty()) co_return;
   Cluster& cluster = open_log.context.cluster;
   const Predecessor predecessor{cluster.settings().name, peer.name, ReignOf(open_log)};
-  co_await cluster.network().Call(peer.others.front(), predecessor);
+  co_await cluster.network().Call(PeerAt(peer.name, peer.others.front()), predecessor);
 }
 
 Reign ReignOf(const OpenLog& open_log) {

@@ -30,7 +30,7 @@ Task<> Ask(Cluster& cluster, PeerLink& link, Peer peer) {
   const Location found = co_await link.Find(peer, {});
   if (found.owner.empty()) co_return;
   const Probe probe{.route = {LogId{}, cluster.settings().id, found.id}};
-  const SinkState sink = co_await cluster.network().Call(found.owner, probe);
+  const SinkState sink = co_await cluster.network().Call(found.Owner(), probe);
   co_await GiveWayIfReplacing(cluster, PredecessorAt(peer.name, sink, cluster.settings()));
   co_await ChangeOwnRole(cluster, role_events::Vouch{peer.name});
 }

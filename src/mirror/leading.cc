@@ -15,7 +15,7 @@ Task<LivePrimary> AskPeer(Cluster& cluster, Peer peer, IsLeading question, int& 
   const Location found = co_await FindAtAnyAddress(cluster, std::move(peer), question.log);
   ++unsettled;
   if (found.owner.empty()) co_return {};
-  LivePrimary answer = co_await cluster.network().Call(found.owner, question);
+  LivePrimary answer = co_await cluster.network().Call(found.Owner(), question);
   --unsettled;
   co_return answer;
 }
@@ -43,7 +43,7 @@ Task<LivePrimary> AskWhoLeads(Cluster& cluster, Upstream upstream, IsLeading que
   question.followed = LatestKnown(NewsOf(cluster.settings()).latest, question.followed);
   int unsettled = 0;
   Gather<LivePrimary> answers;
-  for (const Address& owner : upstream.owners) {
+  for (const Callee& owner : upstream.owners) {
     answers.Add(0, cluster.network().Call(owner, question));
   }
   for (Peer& peer : PeersToAsk(cluster, upstream.origin)) {

@@ -43,7 +43,7 @@ struct IsLeading {
 // Where a log's entries come from.
 struct Upstream {
   Origin origin;
-  std::vector<Address> owners;  // For each source that has called, the node that did so last.
+  std::vector<Callee> owners;  // For each source that has called, the node that did so last.
 };
 
 // Adds this cluster to the askers, and its reign if that is later. Ends within the patience.

@@ -6,6 +6,7 @@
 #include "mirror/own_settings.h"
 #include "mirror/peer_addresses.h"
 #include "mirror/recollection.h"
+#include "mirror/reign_ages.h"
 
 namespace harbor {
 
@@ -16,6 +17,7 @@ LogMirror::LogMirror(OpenLog& open_log, PeerLinks& links, const MirrorOptions& o
   if (open_log.id() == LogId{}) {
     scope_.Spawn(KeepTellingWhereabouts(open_log));
     scope_.Spawn(KeepSpreadingWord(open_log));
+    scope_.Spawn(KeepComparingAges(open_log));
   }
   scope_.Spawn(HeedLateWitnesses(open_log, links, [this] {
     return std::ranges::any_of(shippers_, [](const auto& one) {

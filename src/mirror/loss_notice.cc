@@ -1,8 +1,6 @@
 #include "mirror/loss_notice.h"
 
-#include <algorithm>
-
-#include "mirror/awaited_word.h"
+#include "mirror/known_sites.h"
 #include "mirror/peer_link.h"
 
 namespace harbor {
@@ -13,18 +11,15 @@ constexpr Duration kPatience = 1s;
 Task<> Tell(Cluster& cluster, Peer site, LogId log) {
   const Location found = co_await FindAtAnyAddress(cluster, std::move(site), log);
   if (found.owner.empty()) co_return;
-  co_await cluster.network().Call(found.owner, LossNotice{{log, cluster.settings().id, found.id}});
+  co_await cluster.network().Call(found.Owner(),
+                                  LossNotice{{log, cluster.settings().id, found.id}});
 }
 
 }  // namespace
 
 Task<> GiveNoticeOfLoss(Cluster& cluster, LogId log, Origin origin) {
-  std::vector<Peer> sites = KnownSites(cluster.settings());
-  if (!origin.name.empty() && std::ranges::count(sites, origin.name, &Peer::name) == 0) {
-    sites.push_back({origin.name, origin.addresses});
-  }
   Gather<> told;
-  for (Peer& site : sites) {
+  for (Peer& site : KnownSites(cluster, origin)) {
     told.Add(0, Tell(cluster, std::move(site), log));
   }
   // No wait rests on the watermark of a source that is out of reach, since it gets no new receipt.

@@ -17,6 +17,8 @@ struct Location {
   Address owner;  // Empty if the log has no live owner.
   Epoch epoch{};
   std::vector<Address> others;  // More nodes to ask next time.
+
+  Callee Owner() const { return PeerAt(name, owner); }
   HARBOR_FIELDS(name, id, logs, owner, epoch, others);
 };
 
@@ -58,7 +60,8 @@ struct Whereabouts {
   using Reply = Empty;
 
   Origin sender;
-  HARBOR_FIELDS(sender);
+  Added<std::vector<NodeId>> nodes;  // Its first few that are alive.
+  HARBOR_FIELDS(sender, nodes);
 };
 
 // Where a seed goes on, beside the row that is wanted.

@@ -1,5 +1,7 @@
 #include "mirror/own_settings.h"
 
+#include "cluster/members/placement.h"
+
 namespace harbor {
 
 Task<> ChangeOwnSettings(Cluster& cluster, std::function<void(Settings&)> change) {
@@ -13,9 +15,19 @@ Task<> ChangeOwnSettings(Cluster& cluster, std::function<void(Settings&)> change
   co_await cluster.Commit({.get = {SettingsKey()}});
 }
 
+Task<> ChangeOwnSettingsIfNeeded(Cluster& cluster, std::function<void(Settings&)> change) {
+  Settings changed = cluster.settings();
+  change(changed);
+  if (Pack(changed) != Pack(cluster.settings())) co_await ChangeOwnSettings(cluster, change);
+}
+
+Task<> NoteInOwnSettings(Cluster& cluster, std::function<void(Settings&)> change) {
+  PlaceNearSelf(cluster);
+  co_await ChangeOwnSettingsIfNeeded(cluster, std::move(change));
+}
+
 Task<> ChangeOwnRole(Cluster& cluster, RoleEvent event) {
-  if (!Changes(cluster.settings(), event)) co_return;
-  co_await ChangeOwnSettings(
+  return ChangeOwnSettingsIfNeeded(
       cluster, [event](Settings& settings) { settings = Transition(settings, event); });
 }
 

@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "log/owner/open_log.h"
+#include "mirror/known_sites.h"
+#include "mirror/own_settings.h"
 #include "mirror/peer_link.h"
 
 namespace harbor {
@@ -24,7 +26,8 @@ bool Has(const std::vector<Address>& addresses, const Address& address) {
 Task<std::vector<Address>> FindLive(Cluster& cluster, Peer peer) {
   Gather<Location> answers;
   for (size_t i = 0; i < peer.addresses.size(); ++i) {
-    answers.Add(i, cluster.network().Call(peer.addresses[i], Locate{}, kAskOptions));
+    answers.Add(
+        i, cluster.network().Call(PeerAt(peer.name, peer.addresses[i]), Locate{}, kAskOptions));
   }
   std::vector<Address> live;
   while (auto answer = co_await answers.Next()) {
@@ -63,6 +66,27 @@ Task<> Refresh(Cluster& cluster, Peer peer, std::vector<Address> rumoured = {}) 
   spdlog::info("peer {} has other nodes than its entry named; the entry now follows", peer.name);
 }
 
+template <class T>
+size_t CountShared(const std::vector<T>& one, const std::vector<T>& other) {
+  return std::ranges::count_if(one, [&](const T& item) { return std::ranges::count(other, item); });
+}
+
+size_t CountKnownNodes(const Settings& own, const Whereabouts& news) {
+  if (!own.peer_nodes || !news.nodes) return 0;
+  const auto known = own.peer_nodes->find(news.sender.name);
+  return known == own.peer_nodes->end() ? 0 : CountShared(known->second, *news.nodes);
+}
+
+// Only a primary confirms writes. It notes them only once most are new, since each change of the
+// settings costs every log a commit.
+void NoteNodes(Settings& own, const Whereabouts& news) {
+  if (own.level < FormatLevel::kSafeguards || !own.TakesWrites() || !news.nodes) return;
+  if (2 * CountKnownNodes(own, news) > news.nodes->size()) return;
+  if (!own.peer_nodes) own.peer_nodes.emplace();
+  (*own.peer_nodes)[news.sender.name] = *news.nodes;
+  std::erase_if(*own.peer_nodes, [&](const auto& one) { return !own.FindPeer(one.first); });
+}
+
 }  // namespace
 
 std::vector<Address> RefreshedAddresses(const std::vector<Address>& known,
@@ -86,7 +110,9 @@ Task<> KeepTellingWhereabouts(OpenLog& open_log) {
     const auto tell_one_of = [&](const std::vector<Address>& addresses) {
       if (addresses.empty()) return;
       calls.Add(0, cluster.network().Call(addresses[round % addresses.size()],
-                                          Whereabouts{OriginFrom(cluster)}, kAskOptions));
+                                          Whereabouts{OriginFrom(cluster),
+                                                      FirstLiveNodes(cluster.view(), kEnoughLive)},
+                                          kAskOptions));
     };
     if (cluster.settings().TakesEntries()) tell_one_of(open_log.state().origin.addresses);
     for (const Peer& peer : cluster.settings().peers) {
@@ -103,7 +129,17 @@ Task<Empty> HearWhereabouts(Cluster& cluster, Whereabouts news) {
   if (peer == nullptr || peer->id == ClusterId{}) co_return {};
   std::vector<Address>& addresses = news.sender.addresses;
   addresses.resize(std::min(addresses.size(), kMostAddresses));
-  co_await Refresh(cluster, *peer, std::move(addresses));
+  if (CountShared(addresses, peer->addresses) > 0) {
+    co_await Refresh(cluster, *peer, addresses);
+    const auto before = cluster.settings().peer_nodes;
+    co_await NoteInOwnSettings(cluster, [news](Settings& own) { NoteNodes(own, news); });
+    if (Pack(cluster.settings().peer_nodes) != Pack(before)) {
+      spdlog::info("recorded the nodes of peer {}", news.sender.name);
+    }
+  } else if (CountKnownNodes(cluster.settings(), news) == 0) {
+    // Its nodes were replaced. Had they moved, nothing would tell whether the originals still run.
+    co_await Refresh(cluster, *peer, addresses);
+  }
   co_return {};
 }
 

@@ -49,31 +49,32 @@ std::vector<Address> PeerLink::AddressesOf(const Peer& peer) const {
 }
 
 Task<Location> PeerLink::Find(Peer peer, Locate request) {
-  if (silence_) co_await AwaitEndOfSilence(AddressesOf(peer));
+  if (silence_) co_await AwaitEndOfSilence(peer);
   co_return co_await Ask(std::move(peer), request);
 }
 
-Task<> PeerLink::AwaitEndOfSilence(std::vector<Address> known) {
+Task<> PeerLink::AwaitEndOfSilence(const Peer& peer) {
+  const std::vector<Address> known = AddressesOf(peer);
   for (const Instant give_up = Now() + kSilenceWait; silence_;) {
     if (Now() >= give_up) throw Error(*silence_);
     // It does not wait for the last knock, which across a cut link ends only with its timeout.
     if (Now() >= next_knock_) {
       next_knock_ = Now() + knocks_.Next();
-      scope_.Spawn(Knock(known[next_address_++ % known.size()]));
+      scope_.Spawn(Knock(PeerAt(peer.name, known[next_address_++ % known.size()])));
       continue;
     }
     co_await silence_ended_.Wait(std::min(next_knock_, give_up));
   }
 }
 
-Task<> PeerLink::Knock(Address node) {
+Task<> PeerLink::Knock(Callee node) {
   auto answer = co_await Try(contacts_->Ask(node, {}));
   if (!silence_) co_return;
   if (!answer.ok()) {
     silence_ = answer.error();
     co_return;
   }
-  last_to_answer_ = node;
+  last_to_answer_ = node.address;
   EndSilence();
 }
 
@@ -90,7 +91,7 @@ Task<Location> PeerLink::Ask(Peer peer, Locate request) {
   Gather<Location> answers;
   const Duration wait = 1ms * request.wait_ms;
   const auto ask = [&](const Address& address) {
-    answers.Add(asked.size(), contacts_->Ask(address, request));
+    answers.Add(asked.size(), contacts_->Ask(PeerAt(peer.name, address), request));
     asked.push_back(address);
   };
   const int64_t fellows = std::ssize(cluster_.view().members);
@@ -189,7 +190,7 @@ Task<> PeerLink::LocateLander(Peer peer, LogId stream) {
   // The peer may have been replaced, so an earlier epoch is news too.
   if (found.ok() && !found->owner.empty() &&
       (found->epoch != known.epoch || found->owner != known.address)) {
-    co_await Connect(found->owner);
+    co_await Connect(found->Owner());
     known = {found->owner, found->epoch};
     co_return;
   }
@@ -202,7 +203,7 @@ void PeerLink::ProbeEarly(LogId log) {
   if (!door_) return;
   const Probe probe = ProbeFrom(cluster_, {log, cluster_.settings().id, door_->id, true});
   Task<SinkState> call =
-      cluster_.network().Call(door_->owner, probe, {Priority::kCommit, 2 * kSinkIsLate});
+      cluster_.network().Call(door_->Owner(), probe, {Priority::kCommit, 2 * kSinkIsLate});
   early_probes_.emplace(log, EarlyProbe{door_->id, Now(), Start(scope_, std::move(call))});
 }
 
@@ -216,7 +217,8 @@ Task<> PeerLink::RefreshDoor(Peer peer) {
   const Address node = door_ ? door_->owner : last_to_answer_;
   if (node.empty()) co_return;
   const CallOptions as_a_batch{Priority::kCommit, door_ ? kLocateTimeout : contacts_->patience()};
-  auto location = co_await Try(cluster_.network().Call(node, Locate{}, as_a_batch));
+  auto location =
+      co_await Try(cluster_.network().Call(PeerAt(peer.name, node), Locate{}, as_a_batch));
   door_.reset();
   if (!location.ok() || IsStranger(peer, *location)) co_return;
   CheckPeerIdentity(cluster_.settings(), peer, *location);
@@ -235,14 +237,14 @@ Task<> PeerLinks::KeepDoors() {
   }
 }
 
-Task<> PeerLink::Connect(Address node) {
+Task<> PeerLink::Connect(Callee node) {
   const CallOptions as_a_batch{Priority::kCommit, contacts_->patience()};
   const auto answer = co_await Try(cluster_.network().Call(node, Locate{}, as_a_batch));
 }
 
 Task<> PeerLink::ConnectToSink(Peer peer, LogId log) {
   auto sink = co_await Try(Find(std::move(peer), {log}));
-  if (sink.ok() && !sink->owner.empty()) co_await Connect(sink->owner);
+  if (sink.ok() && !sink->owner.empty()) co_await Connect(sink->Owner());
 }
 
 void CheckPeerIdentity(const Settings& own, const Peer& peer, const Location& location) {

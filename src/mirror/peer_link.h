@@ -75,7 +75,7 @@ class PeerLink {
   std::optional<EarlyProbe> TakeEarlyProbe(LogId log);
   // These make the connections that shipping will need, which takes several round trips. A failure
   // is left for the shipper to find.
-  Task<> Connect(Address node);
+  Task<> Connect(Callee node);
   Task<> ConnectToSink(Peer peer, LogId log);
   struct KnownLander {
     Address address;  // Empty until one is connected.
@@ -101,8 +101,8 @@ class PeerLink {
 
   Task<Location> AskOnlyAt(Peer peer, Address address, LogId log);
   std::vector<Address> AddressesOf(const Peer& peer) const;
-  Task<> AwaitEndOfSilence(std::vector<Address> known);
-  Task<> Knock(Address node);
+  Task<> AwaitEndOfSilence(const Peer& peer);
+  Task<> Knock(Callee node);
   void EndSilence();
   Task<> LocateLander(Peer peer, LogId stream);
 

@@ -44,10 +44,10 @@ Task<Recalled> Ask(Cluster& cluster, PeerLink& link, Peer peer, Recall request, 
   if (!std::exchange(contact.is_located, true)) contact.WaitUntil(Now() + 2 * (Now() - began));
   request.route.to = found.id;
   Gather<Recalled> call;
-  call.Add(0, cluster.network().Call(found.owner, request));
+  call.Add(0, cluster.network().Call(found.Owner(), request));
   auto reply = co_await call.Next(Now() + kRetryAfterFailure);
   while (!reply) {
-    co_await cluster.network().Call(found.owner, Locate{request.route.log});
+    co_await cluster.network().Call(found.Owner(), Locate{request.route.log});
     reply = co_await call.Next(Now() + kSinkIsLate);
     // It is alive, and would have refused at once if it could not answer.
     if (!reply) contact.WaitUntil(Now() + kPatience);

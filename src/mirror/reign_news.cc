@@ -16,8 +16,8 @@ Task<> Swap(Cluster& cluster, Peer peer) {
   if (peer.addresses.empty()) co_return;
   Gather<ReignNews> answers;
   for (const Address& address : peer.addresses) {
-    answers.Add(
-        0, cluster.network().Call(address, NewsOf(cluster.settings()), {.timeout = kSwapInterval}));
+    answers.Add(0, cluster.network().Call(PeerAt(peer.name, address), NewsOf(cluster.settings()),
+                                          {.timeout = kSwapInterval}));
   }
   while (auto answer = co_await answers.Next()) {
     if (!answer->result.ok() || cluster.network().IsReceiver(peer.name)) continue;
@@ -59,11 +59,7 @@ Task<ReignNews> HearNews(Cluster& cluster, ReignNews news) {
     const auto add_names = [founder, names = news.primaries](Settings& settings) {
       if (settings.founder() == founder) AddPrimaries(settings, names);
     };
-    Settings changed = cluster.settings();
-    add_names(changed);
-    if (changed.primaries != cluster.settings().primaries) {
-      co_await ChangeOwnSettings(cluster, add_names);
-    }
+    co_await ChangeOwnSettingsIfNeeded(cluster, add_names);
   }
   co_return NewsOf(cluster.settings());
 }

@@ -194,7 +194,7 @@ Task<SinkState> Shipper::Ask(Position last, Reign to_join) {
   Gather<SinkState> call;
   // On the batches' own connection, so that a dead one is found out and replaced.
   call.Add(0,
-           cluster_.network().Call(sink_->owner, probe, {Priority::kCommit, sender_.patience()}));
+           cluster_.network().Call(sink_->Owner(), probe, {Priority::kCommit, sender_.patience()}));
   auto answer = co_await call.Next(Now() + kSinkIsLate);
   if (answer) co_return std::move(*answer->result);
   // The node that named the sink may not yet have heard of its death.
@@ -311,7 +311,7 @@ Task<> Shipper::Seed(SinkState sink) {
     seed_bytes_ += bytes;
     const CallOptions call{Priority::kRepair, window.TimeoutFor(bytes)};
     // Called here, since a coroutine would send it only once it is awaited.
-    Task<Empty> receipt = cluster_.network().Call(sink_->owner, piece, call);
+    Task<Empty> receipt = cluster_.network().Call(sink_->Owner(), piece, call);
     window.Add(bytes, NoteReach(std::move(receipt), piece.newest.position));
   }
   while (!window.empty()) {

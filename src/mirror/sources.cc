@@ -11,9 +11,7 @@ constexpr Duration kAskAgain = 2s;
 }  // namespace
 
 Sources::Sources(OpenLog& open_log)
-    : open_log_(open_log),
-      demotions_(open_log.state().settings.demotions),
-      scope_(open_log.context.CloseOnError()) {}
+    : open_log_(open_log), scope_(open_log.context.CloseOnError()) {}
 
 void Sources::NoteCall(ClusterId id, Origin source) {
   if (!source.name.empty() && known_.size() < kMaxSources) known_[id] = std::move(source);
@@ -106,7 +104,8 @@ Origin Sources::OriginAfter(ClusterId id, const Filter& filter) const {
 Upstream Sources::upstream() const {
   Upstream upstream{open_log_.state().origin};
   for (const auto& [id, source] : known_) {
-    if (!source.addresses.empty()) upstream.owners.push_back(source.addresses.front());
+    if (!source.addresses.empty())
+      upstream.owners.push_back(PeerAt(source.name, source.addresses.front()));
   }
   return upstream;
 }

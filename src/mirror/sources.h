@@ -45,9 +45,10 @@ class Sources {
   OpenLog& open_log_;
   std::map<ClusterId, Origin> known_;
   Instant origin_shipped_at_ = Now();
-  uint64_t demotions_;
-  Position rejoined_at_ = 0;  // Where the last of those left the log, if this owner saw it.
-  Word word_;                 // Of the primary.
+  uint64_t demotions_ = 0;
+  // Where the last of those left the log. A new owner takes that to be where it found the log.
+  Position rejoined_at_ = 0;
+  Word word_;  // Of the primary.
   bool asking_ = false;
   bool recording_ = false;
   Scope scope_;

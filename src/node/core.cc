@@ -97,7 +97,7 @@ class RunningCore final : public Core {
     server_.Handle<GetNodeStatus>([this](GetNodeStatus) { return Ready(Status()); });
     server_.Handle<GetLevels>([this](GetLevels) { return Ready(LevelsOf(cluster_.view())); });
     ServeLogRequests(server_, cluster_, *host_);
-    primary_search_.emplace(cluster_, server_, [this] { return SourceAddresses(); });
+    primary_search_.emplace(cluster_, server_, [this] { return Source(); });
     scope_.Spawn(RunUntilDismissed());
   }
 
@@ -131,11 +131,11 @@ class RunningCore final : public Core {
     return version;
   }
 
-  std::vector<Address> SourceAddresses() {
+  Peer Source() {
     for (uint32_t number = 0; number < cluster_.settings().logs; ++number) {
       if (!host_->Find(LogId{number})) continue;
       const Origin& origin = host_->Get(LogId{number}).open_log.state().origin;
-      if (!origin.addresses.empty()) return origin.addresses;
+      if (!origin.addresses.empty()) return {origin.name, origin.addresses};
     }
     return {};
   }

@@ -63,11 +63,9 @@ struct LogDescription {
   Seed seed;
   WallMs date_ms = 0;  // As its cluster agrees on it.
   Added<CatchUpGoal> catch_up;
-  // LogClock::TimeWithGaps and KnowsTime.
-  Added<WallMs> time_ms;
-  Added<bool> knows_time;
+  Added<SiteTime> time;
   HARBOR_FIELDS(settings, history, origin, first, end, whole, writable, earliest_rewind, widening,
-                seed, date_ms, catch_up, time_ms, knows_time);
+                seed, date_ms, catch_up, time);
 };
 
 // Linearizable. Waits until the log has bound this version of the settings, or a later one.

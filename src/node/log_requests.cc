@@ -14,6 +14,7 @@
 #include "mirror/peer_addresses.h"
 #include "mirror/peer_landing.h"
 #include "mirror/recollection.h"
+#include "mirror/reign_ages.h"
 #include "node/backup_requests.h"
 #include "node/guarded_writes.h"
 #include "node/key_changes.h"
@@ -263,8 +264,7 @@ Task<LogDescription> Describe(OpenLog& open_log, DescribeLog request) {
                            .seed = state.seed,
                            .date_ms = open_log.context.cluster.clock().Civil(),
                            .catch_up = state.catch_up,
-                           .time_ms = open_log.executor.clock().TimeWithGaps(),
-                           .knows_time = open_log.executor.clock().KnowsTime()};
+                           .time = open_log.context.cluster.clock().Read()};
 }
 
 Task<Position> FindPosition(OpenLog& open_log, FindPositionBefore request) {
@@ -327,6 +327,7 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   server.Handle<Whereabouts>(
       [&cluster](Whereabouts news) { return HearWhereabouts(cluster, std::move(news)); });
   ServeWords(server, cluster);
+  ServeAges(server, cluster);
   server.Handle<WarmTables>([&cluster, &host](WarmTables request) {
     return OnWarmTables(cluster, host.engines(), std::move(request));
   });

@@ -14,8 +14,7 @@ constexpr CallOptions kAskOptions{.timeout = 700ms};
 
 }  // namespace
 
-PrimarySearch::PrimarySearch(Cluster& cluster, RpcServer& server,
-                             std::function<std::vector<Address>()> source)
+PrimarySearch::PrimarySearch(Cluster& cluster, RpcServer& server, std::function<Peer()> source)
     : cluster_(cluster), source_(std::move(source)) {
   server.Handle<FindPrimary>([this](FindPrimary request) { return Answer(std::move(request)); });
 }
@@ -31,15 +30,16 @@ Task<std::optional<PrimaryMap>> PrimarySearch::Answer(FindPrimary request) {
 
 Task<std::optional<PrimaryMap>> PrimarySearch::Search(FindPrimary request) {
   Gather<std::optional<PrimaryMap>> answers;
-  const std::vector<Address> source = source_();
-  if (source.empty() && !request.from_fellow) {
+  const Peer source = source_();
+  if (source.addresses.empty() && !request.from_fellow) {
     const LogId log{turn_ % cluster_.settings().logs};
     answers.Add(0, cluster_.Call(cluster_.view().OwnerOf(log).node,
                                  FindPrimary{request.searched, true}, kAskOptions));
   }
   request.searched.push_back(cluster_.settings().id);
-  for (const Address& address : ChooseAddresses(source)) {
-    answers.Add(0, cluster_.network().Call(address, FindPrimary{request.searched}, kAskOptions));
+  for (const auto& [address, name] : ChooseAddresses(source)) {
+    answers.Add(0, cluster_.network().Call(PeerAt(name, address), FindPrimary{request.searched},
+                                           kAskOptions));
   }
   while (auto answer = co_await answers.Next()) {
     if (!answer->result.ok()) continue;
@@ -50,16 +50,17 @@ Task<std::optional<PrimaryMap>> PrimarySearch::Search(FindPrimary request) {
   co_return std::nullopt;
 }
 
-std::set<Address> PrimarySearch::ChooseAddresses(const std::vector<Address>& source) const {
-  std::set<Address> chosen;
-  const auto choose = [&](const std::vector<Address>& known) {
+std::set<std::pair<Address, std::string>> PrimarySearch::ChooseAddresses(const Peer& source) const {
+  std::set<std::pair<Address, std::string>> chosen;
+  const auto choose = [&](const Peer& site) {
+    const std::vector<Address>& known = site.addresses;
     for (size_t i = 0; i < kAskedOfEach && !known.empty(); ++i) {
-      chosen.insert(known[(size_t{turn_} * kAskedOfEach + i) % known.size()]);
+      chosen.emplace(known[(size_t{turn_} * kAskedOfEach + i) % known.size()], site.name);
     }
   };
   choose(source);
   for (const Peer& peer : cluster_.settings().peers) {
-    if (!cluster_.network().IsReceiver(peer.name)) choose(peer.addresses);
+    if (!cluster_.network().IsReceiver(peer.name)) choose(peer);
   }
   return chosen;
 }

@@ -21,7 +21,7 @@ struct FindPrimary {
 class PrimarySearch {
  public:
   // `source` yields link addresses of the cluster that this node's logs came from, if it has any.
-  PrimarySearch(Cluster& cluster, RpcServer& server, std::function<std::vector<Address>()> source);
+  PrimarySearch(Cluster& cluster, RpcServer& server, std::function<Peer()> source);
 
   // Asks a few nodes of each neighbour, once.
   Task<std::optional<PrimaryMap>> Find() { return Search({}); }
@@ -29,10 +29,11 @@ class PrimarySearch {
  private:
   Task<std::optional<PrimaryMap>> Answer(FindPrimary request);
   Task<std::optional<PrimaryMap>> Search(FindPrimary request);
-  std::set<Address> ChooseAddresses(const std::vector<Address>& source) const;
+  // Each with its cluster's name.
+  std::set<std::pair<Address, std::string>> ChooseAddresses(const Peer& source) const;
 
   Cluster& cluster_;
-  const std::function<std::vector<Address>()> source_;
+  const std::function<Peer()> source_;
   // Picks the nodes to ask. It stays while they answer, and so do the connections.
   uint32_t turn_ = Raw(cluster_.self());
 };

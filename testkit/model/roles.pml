@@ -5,6 +5,7 @@
  * primaries take up to WRITES writes, entries are shipped, and news travels, or the link is cut.
  * With FOUNDING, cluster 0 is new, and cluster 1 may hold the data of an earlier one of its name.
  * With ABANDON, the nodes of cluster 0 may take a switchover for abandoned, as in abandoned_pause.cc.
+ * With RECEIVER, cluster 0 trusts cluster 1 only to receive, and `rejoin` has that renounce its reign.
  *
  * Each of these weakenings must fail:
  *   NO_SIGNATURE     a step commits although another command has signed since
@@ -34,6 +35,11 @@ mtype = { Standby, Primary, Founding, Pausing, Deposed, Promoting, GoingBack };
 #define NextReign(known, c) (((known) / 2 + 1) * 2 + (c))
 #define Max(a, b)           ((a) > (b) -> (a) : (b))
 #define Shown(c)            (role[c] == Standby -> 0 : (role[c] == Primary -> 1 : 2))
+#ifdef RECEIVER
+#define Heeded(c)           ((c) == 0)
+#else
+#define Heeded(c)           true
+#endif
 #define Within(a, b)        (((a) & ~(b)) == 0)
 
 /* Each cluster's record in etcd, and its log. Sets of writes are bits. */
@@ -77,10 +83,10 @@ end:
   do
   :: atomic { role[c] == Primary && written < WRITES -> log[c] = log[c] | (1 << written); written++; Judge() }
   :: atomic { /* Join, and ship. */
-       role[1 - c] == Standby && role[c] != Founding && followed[c] >= followed[1 - c] && Within(log[1 - c], log[c]) ->
+       Heeded(c) && role[1 - c] == Standby && role[c] != Founding && followed[c] >= followed[1 - c] && Within(log[1 - c], log[c]) ->
        followed[1 - c] = followed[c]; log[1 - c] = log[c] }
   :: atomic { /* Hear. */
-       role[c] != Founding && followed[1 - c] > followed[c] ->
+       Heeded(1 - c) && role[c] != Founding && followed[1 - c] > followed[c] ->
        followed[c] = followed[1 - c];
        if :: role[c] == Primary || role[c] == Pausing -> role[c] = Deposed :: else fi
      }
@@ -148,7 +154,7 @@ proctype Command() {
      fi
 
   :: /* switchover */
-     atomic { role[own] == Primary || role[own] == Pausing -> Look(own) }
+     atomic { Heeded(other) && (role[own] == Primary || role[own] == Pausing) -> Look(own) }
      atomic { Unchanged(own) -> Look(other); expected[other] = followed[own] }
      atomic {
        Unchanged(other) && role[other] == Standby && followed[other] <= seen_followed[own] ->
@@ -176,7 +182,7 @@ resume: atomic { Unchanged(own) && role[own] == Pausing -> Enter(own, Primary); 
      fi
 
   :: /* rejoin */
-     atomic { role[other] == Primary && role[own] != Founding && followed[own] <= followed[other] -> Look(own); reign = followed[other]; expected[own] = reign }
+     atomic { role[other] == Primary && role[own] != Founding && (followed[own] <= followed[other] || !Heeded(own)) -> Look(own); reign = followed[other]; expected[own] = reign }
 #ifdef EXPORT_EARLY
      atomic { kept = log[own] & log[other]; exported = exported | (log[own] & ~kept) }
 #endif

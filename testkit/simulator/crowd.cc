@@ -132,7 +132,10 @@ Crowd::Verb Crowd::Switchover(Site& from, Site& to) {
 Crowd::Verb Crowd::Rejoin(Site& site, Site& primary, bool reseed) {
   return [=, this, &site, &primary](Command& command) {
     spdlog::info("COMMAND rejoin {} from {}, reseed {}", site.name(), primary.name(), reseed);
-    return Discard(harbor::Rejoin(command.Open(site), command.Open(primary), NewExport(), reseed));
+    const bool only_receives =
+        deployment_.world().fabric().receivers.contains({primary.name(), site.name()});
+    return Discard(harbor::Rejoin(command.Open(site), command.Open(primary), NewExport(), reseed,
+                                  only_receives));
   };
 }
 

@@ -77,8 +77,6 @@ def test_no_pause_outlives_a_change_of_roles(init_site, east, west):
         assert [peer["paused"] for peer in peers] == [False, False]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/promoted-receiver-blocks-the-good-standby.md")
 def test_a_promoted_receiver_does_not_discredit_the_awaited_standby(init_site, east, west):
     audit = small_site(init_site, "audit")
     east.run("peer", "add", "west")

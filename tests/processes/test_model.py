@@ -68,7 +68,7 @@ def test_weakened_rule_fails(defines, broken):
     assert f"{broken} fails" in check(defines)
 
 
-@pytest.mark.parametrize("defines", ["COMMANDS=3", "FOUNDING", "ABANDON"])
+@pytest.mark.parametrize("defines", ["COMMANDS=3", "FOUNDING", "ABANDON", "RECEIVER"])
 def test_rules_of_roles_hold(defines):
     assert "no property fails" in check(f"--model roles {defines}")
 

@@ -33,7 +33,6 @@ def test_a_promoted_filtered_peer_does_not_stop_the_primary(sites):
     assert east.client().call("GET", "card:1") == b"4111"
 
 
-@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="its reign is the later one")
 def test_a_promoted_filtered_peer_can_rejoin(sites):
     east, audit = sites
     east.run("peer", "add", "audit", "--prefix", "pay:")
@@ -62,13 +61,32 @@ def test_a_filtered_copy_that_is_connected_anew_only_receives(sites, verb):
     assert "only to receive" in trust(east, audit)
 
 
-@pytest.mark.xfail(strict=True, reason="a peer is known by the name and id that it states")
-def test_a_receiver_that_answers_at_another_peers_address_is_not_taken_for_it(sites):
+@pytest.mark.parametrize("right, has_own_file", [("--receive-only", False), ("--may-lead", True)])
+def test_a_peer_that_answers_at_another_peers_address_is_not_taken_for_it(
+        init_site, sites, right, has_own_file):
     east, audit = sites
     east.run("peer", "add", "audit")
-    east.run("certs", "trust", "other", audit.tls_dir / "ca.crt", "--receive-only")
+    east.run("certs", "trust", "other", audit.tls_dir / "ca.crt", right)
     (east.tls_dir / "peers" / "audit.crt").unlink()
-    assert promote_and_meet(east, audit) == "primary"
+    if has_own_file:
+        real = init_site("real", "--role", "standby", "--code", "3x", "--nodes", 3, "--logs", 1)
+        east.run("certs", "trust", "audit", real.tls_dir / "ca.crt")
+    wait_until(lambda: "of another cluster than audit" in str(east.status()))
+    client = east.client()
+    client.call("SET", "pay:2", "20")
+    assert client.call("HARBOR.WAIT", "pay:2", 1500) == 0
+    audit.run("promote", "--yes", "--force")
+    assert audit.client().call("GET", "pay:2") is None
+    if right == "--receive-only":
+        assert client.call("HARBOR.WAIT", "pay:2", 3000) == 0
+        assert east.status()["role"] == "primary"
+
+
+def test_a_peer_with_a_filter_in_the_clusters_file_only_receives(sites):
+    east, audit = sites
+    with east.config.open("a") as file:
+        file.write('[[peers]]\nname = "audit"\naddresses = ["audit.invalid:1"]\nprefixes = ["pay:"]\n')
+    assert "only to receive" in trust(east, audit)
 
 
 def test_a_filtered_peer_that_was_named_to_lead_deposes_the_primary(sites):

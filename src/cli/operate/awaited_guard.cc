@@ -3,12 +3,11 @@
 #include <algorithm>
 
 #include "core/runtime/promise.h"
+#include "mirror/known_sites.h"
 
 namespace harbor {
 namespace {
 
-// One may be cut off from the other sites, or dead and not yet marked.
-constexpr size_t kNodesAsked = 3;
 constexpr CallOptions kSpreadCall{.timeout = SwapWord::kPatience + 250ms};
 
 // `promote` has other checks for a log that is empty or half seeded.
@@ -65,8 +64,8 @@ Task<Word> SpreadWordFrom(Site& site, std::vector<std::vector<Address>> others) 
   Word latest = site.settings().awaited;
   const SpreadWord request{std::move(others), site.settings().version};
   Gather<Word> answers;
-  for (const auto& [id, member] : site.view().members) {
-    if (!member.Alive() || answers.pending() == kNodesAsked) continue;
+  for (const NodeId node : FirstLiveNodes(site.view(), SpreadWord::kNodesAsked)) {
+    const Member& member = *site.view().Find(node);
     answers.Add(0, site.network().Call(CalleeFor(site.view(), member), request, kSpreadCall));
   }
   while (auto answer = co_await answers.Next()) {

@@ -19,7 +19,7 @@ constexpr Duration kFollowWait = 3s;
 Task<Location> LocateAt(Network& link, const Peer& peer, LogId log) {
   Gather<Location> answers;
   for (const Address& address : peer.addresses) {
-    answers.Add(0, link.Call(address, Locate{log}));
+    answers.Add(0, link.Call(PeerAt(peer.name, address), Locate{log}));
   }
   std::string problem = "it has no addresses";
   while (auto answer = co_await answers.Next()) {
@@ -102,7 +102,7 @@ Task<SinkState> ProbeOnce(Network& link, const Peer& peer, LogId log, const LogD
   Probe probe{.route = {log, own.settings.id, location.id}};
   probe.last = own.end.position;
   probe.last_term = own.history.IdAt(probe.last);
-  co_return co_await link.Call(location.owner, probe);
+  co_return co_await link.Call(location.Owner(), probe);
 }
 
 Task<std::vector<LogDescription>> DescribeOwnLogs(Site& site) {

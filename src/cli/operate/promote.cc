@@ -62,12 +62,18 @@ std::optional<Peer> FormerSource(std::span<const LogDescription> logs) {
   return peer;
 }
 
+bool HoldLatestReign(std::span<const LogDescription> logs) {
+  return std::ranges::any_of(logs, [latest = LatestReign(logs)](const LogDescription& log) {
+    return ReignOf(log.settings, log.history, log.end.position) == latest;
+  });
+}
+
 // Asks the logs of `logs.ids`, and moves those that do not answer to `logs.waiting`. Throws, and
 // names them all, unless they may be left for later. One that turns out never to have been filled
 // then gives errors, and no false nils: see Settings::unseen.
-Task<> Describe(Site& site, Logs& logs, bool needs_all) {
+Task<> Describe(Site& site, Logs& logs, bool needs_all, bool once_bound = true) {
   const std::vector<LogId> asked = std::exchange(logs.ids, {});
-  const auto describe = [&, version = site.settings().version](size_t i) {
+  const auto describe = [&, version = once_bound ? site.settings().version : 0](size_t i) {
     return site.Describe(asked[i], version);
   };
   auto answers = co_await ForEach<LogDescription>(asked.size(), asked.size(), describe);
@@ -309,7 +315,9 @@ Task<Promotion> Promote(Site& site, PromoteOptions options) {
   for (uint32_t log = 0; log < site.settings().logs; ++log) {
     logs.ids.push_back(LogId{log});
   }
-  co_await Describe(site, logs, needs_all);
+  // Below full width a standby's logs bind no settings, though its nodes still change those.
+  co_await Describe(site, logs, needs_all,
+                    /*once_bound=*/!options.dry_run || !change.settings().TakesEntries());
   if (change.settings().TakesWrites()) {
     Promotion done = co_await Plan(change, logs, false);
     done.was_primary = true;
@@ -342,12 +350,16 @@ Task<Promotion> Promote(Site& site, PromoteOptions options) {
     plan.exported = co_await GoBackToOneMoment(change, plan, *options.consistent);
   }
 
-  const std::optional<Peer> source = FormerSource(logs.Described());
+  const std::vector<LogDescription> described = logs.Described();
+  const std::optional<Peer> source = FormerSource(described);
   if (source) plan.former_source = source->name;
   co_await guard.RefuseBesidePrimary(logs.Askers());
   co_await change.Commit(role_events::Crown{plan.reign}, [&](Settings& settings) {
     std::ranges::copy(std::views::keys(logs.waiting), std::back_inserter(settings.unseen));
     if (source) ShipTo(settings, *source);
+    NoteStartOfReign(settings, LatestReign(described), described.front());
+    // A primary that this cluster has only heard of may lack what this one holds.
+    if (!HoldLatestReign(described)) settings.awaited.reset();
   });
   plan.reign = change.settings().followed;
   co_await Describe(site, logs, needs_all);

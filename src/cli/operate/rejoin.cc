@@ -8,6 +8,8 @@
 #include "cli/operate/reigns.h"
 #include "cli/operate/row_export.h"
 #include "cluster/members/levels.h"
+#include "log/format/step_back.h"
+#include "mirror/awaited_word.h"
 #include "node/promotion_requests.h"
 
 namespace harbor {
@@ -32,9 +34,21 @@ void CheckPair(const Site& site, const Site& primary) {
   RequireLevel(site.settings(), primary.settings().level);
 }
 
+// Whether these logs know of a promotion after `reign` that was not their own cluster's.
+bool HasSeenAnothersAfter(const std::vector<LogDescription>& logs, const Reign& reign) {
+  const auto is_anothers = [&](const Term& term) {
+    return !term.tags.empty() && ReignOf(term).Supersedes(reign);
+  };
+  return std::ranges::any_of(logs, [&](const LogDescription& log) {
+    const Settings& own = log.settings;
+    return (own.leader != own.name && own.followed.Supersedes(reign)) ||
+           std::ranges::any_of(log.history.terms, is_anothers);
+  });
+}
+
 // Yields the reign to follow.
 Reign CheckMayYield(const Site& site, const std::vector<LogDescription>& ours, const Site& primary,
-                    const std::vector<LogDescription>& theirs, bool reseed) {
+                    const std::vector<LogDescription>& theirs, bool reseed, bool only_receives) {
   if (!std::ranges::all_of(ours, HoldsNothing) && !Related(ours, theirs)) {
     // An old primary that was rebuilt on empty disks has begun a history of its own. While its logs
     // are whole, the export holds all that it has.
@@ -48,7 +62,7 @@ Reign CheckMayYield(const Site& site, const std::vector<LogDescription>& ours, c
   }
   CheckHasEveryKey(primary, theirs, site, ours);
   const Reign reign = LatestReign(theirs);
-  if (LatestReign(ours).Supersedes(reign)) {
+  if (only_receives ? HasSeenAnothersAfter(ours, reign) : LatestReign(ours).Supersedes(reign)) {
     Fail(Fault::kRefused, "{} has seen a later promotion than {}; rejoin the other way round",
          site.name(), primary.name());
   }
@@ -93,11 +107,12 @@ void CheckCanGoBack(const ForkedLog& forked) {
 }
 
 // Checks all that can be known beforehand, and then stops the cluster's writes and batches.
-Task<> Yield(RoleChange& change, Site& primary, const Settings& leader, bool reseed) {
+Task<> Yield(RoleChange& change, Site& primary, const Settings& leader, bool reseed,
+             bool only_receives) {
   Site& site = change.site();
   const std::vector<LogDescription> ours = co_await site.DescribeLogs();
   const std::vector<LogDescription> theirs = co_await primary.DescribeLogs();
-  const Reign reign = CheckMayYield(site, ours, primary, theirs, reseed);
+  const Reign reign = CheckMayYield(site, ours, primary, theirs, reseed, only_receives);
   Peer peer = PeerFor(site);
   peer.filter = FilterOfCopy(ours, theirs);
   if (leader.FindPeer(peer.name) == nullptr && std::ranges::all_of(ours, HoldsNothing)) {
@@ -112,11 +127,15 @@ Task<> Yield(RoleChange& change, Site& primary, const Settings& leader, bool res
 
   change.Expect(reign);
   co_await change.Check();
+  const role_events::Yield event{reign, leader.name, only_receives};
   // If this is refused, the primary must not have been changed.
-  std::ignore = Transition(change.settings(), role_events::Yield{reign, leader.name});
+  std::ignore = Transition(change.settings(), event);
   co_await EnsurePeer(primary, leader, std::move(peer));
-  co_await change.Commit(role_events::Yield{reign, leader.name},
-                         [&](Settings& settings) { EndPause(settings, leader.name); });
+  co_await change.Commit(event, [&](Settings& settings) {
+    EndPause(settings, leader.name);
+    // The link may be down.
+    StoreIfNews(settings, primary.settings().awaited);
+  });
 }
 
 // Going back drops the present tables. If the log cannot build them again, that is as much as a
@@ -147,13 +166,13 @@ Task<> CheckStillLeads(Site& primary, const Settings& leader,
 
 }  // namespace
 
-Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed) {
+Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed, bool only_receives) {
   co_await site.RefreshToChange();
   co_await primary.RefreshToChange();
   RoleChange change(site);
   const Settings leader = primary.settings();
   CheckPair(site, primary);
-  co_await Yield(change, primary, leader, reseed);
+  co_await Yield(change, primary, leader, reseed, only_receives);
 
   // Ours first: they have stopped, so all that they got from the primary is in its answer.
   const std::vector<LogDescription> ours = co_await site.DescribeLogs();

@@ -20,6 +20,8 @@ struct Rejoined {
 // Makes `site` a standby of `primary`: exports the writes that `primary` lacks, and goes back to
 // the fork. With `reseed` it empties the logs instead, to be copied anew. Safe to run again after a
 // crash at any step, and beside any other command. Only a reseed needs the link between the two.
-Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed);
+// A site that `only_receives` from the primary gives up any reign of its own, however late.
+Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed,
+                      bool only_receives = false);
 
 }  // namespace harbor

@@ -57,9 +57,11 @@ Task<> RequireNobodyDeposed(const LogDescription& own, Network& link, Location p
   if (force || !ours.Supersedes(theirs)) co_return;
   const IsLeading question{LogId{}, theirs, {own.settings.id}};
   auto primary =
-      co_await Try(link.Call(peer.owner, question, {.timeout = 2 * IsLeading::kPatience}));
+      co_await Try(link.Call(peer.Owner(), question, {.timeout = 2 * IsLeading::kPatience}));
   // A standby that gets no answer from its source gives none in time.
   if (primary.Is(Fault::kTimeout) || primary->name.empty()) co_return;
+  // The primary of any later reign answers too.
+  if (primary->name == own.settings.leader) co_return;
   Fail(Fault::kRefused,
        "nothing was changed, since {0} follows a later promotion than {1}, and the news would "
        "depose "

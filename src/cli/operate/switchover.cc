@@ -8,6 +8,7 @@
 #include "core/runtime/promise.h"
 #include "core/runtime/racers.h"
 #include "mirror/admission.h"
+#include "mirror/awaited_word.h"
 
 namespace harbor {
 namespace {
@@ -87,8 +88,21 @@ void CheckMayHandOver(const RoleChange& from, const Site& to) {
   if (!to.settings().TakesEntries()) Fail(Fault::kRefused, "{} is no standby", to.name());
 }
 
+// The reign that a switchover is to begin.
+struct Succession {
+  Reign reign;
+  Reign after;
+  LogDescription heirs_log;
+};
+
+Task<> Crown(RoleChange& to, const Succession& next) {
+  return to.Commit(role_events::Crown{next.reign}, [&next](Settings& settings) {
+    NoteStartOfReign(settings, next.after, next.heirs_log);
+  });
+}
+
 // From here on no earlier run can promote `to`. Yields the reign that this one may.
-Task<Reign> Reserve(RoleChange& to, Site& from) {
+Task<Succession> Reserve(RoleChange& to, Site& from) {
   const std::vector<LogDescription> logs = co_await from.DescribeLogs();
   to.Expect(LatestReign(logs));
   co_await to.Sign([&](Settings& settings) {
@@ -99,25 +113,27 @@ Task<Reign> Reserve(RoleChange& to, Site& from) {
     ShipTo(settings, PeerFor(from));
   });
   // So that it has no such settings left to bind in the pause.
-  co_await to.site().DescribeLogs();
-  co_return Transition(to.settings(), role_events::Crown{NextReign(logs)}).followed;
+  const std::vector<LogDescription> heirs = co_await to.site().DescribeLogs();
+  co_return {Transition(to.settings(), role_events::Crown{NextReign(logs)}).followed,
+             LatestReign(logs), heirs.front()};
 }
 
-Task<> PauseDrainAndCrown(RoleChange& from, RoleChange& to, Reign reign) {
-  co_await from.Commit(role_events::Pause{to.settings().name, reign});
+Task<> PauseDrainAndCrown(RoleChange& from, RoleChange& to, const Succession& next) {
+  co_await from.Commit(role_events::Pause{to.settings().name, next.reign});
   CheckIsHeir(to.site(), co_await CatchUp(from.site(), to.site(), kLongestPause));
   co_await from.Check();
-  co_await to.Commit(role_events::Crown{reign});
+  co_await Crown(to, next);
 }
 
 // Swaps the writer, or else gives `from` its writes back if that is surely safe.
-Task<> SwapWriter(RoleChange& from, RoleChange& to, Reign reign) {
+Task<> SwapWriter(RoleChange& from, RoleChange& to, const Succession& next) {
+  const Reign& reign = next.reign;
   // A drain that is late says why, just before this.
   const Duration limit = kLongestPause + 500ms;
   Result<> done =
-      co_await Try(FirstOf(PauseDrainAndCrown(from, to, reign),
+      co_await Try(FirstOf(PauseDrainAndCrown(from, to, next),
                            FailAfter(limit, Fault::kTimeout, "the pause took too long")));
-  if (!done.ok() && to.in_doubt()) done = co_await Try(to.Commit(role_events::Crown{reign}));
+  if (!done.ok() && to.in_doubt()) done = co_await Try(Crown(to, next));
   if (done.ok()) co_return;
   const Settings& heir = to.site().settings();
   if (to.in_doubt() || heir.era >= reign.era || !reign.Supersedes(heir.followed)) *done;
@@ -129,7 +145,8 @@ Task<> SwapWriter(RoleChange& from, RoleChange& to, Reign reign) {
 
 Task<> BecomeStandby(RoleChange& from, const Settings& leader) {
   from.Expect(leader.followed);
-  co_await from.Commit(role_events::StepDown{leader.followed, leader.name});
+  co_await from.Commit(role_events::StepDown{leader.followed, leader.name},
+                       [&leader](Settings& settings) { StoreIfNews(settings, leader.awaited); });
   co_await from.site().DescribeLogs();
 }
 
@@ -145,9 +162,9 @@ Task<Duration> Swap(RoleChange& from, Site& to_site) {
   co_await from.Check();
   co_await to_site.Refresh();
   RoleChange to(to_site);
-  const Reign reign = co_await Reserve(to, from.site());
+  const Succession next = co_await Reserve(to, from.site());
   const Instant paused_at = Now();
-  co_await SwapWriter(from, to, reign);
+  co_await SwapWriter(from, to, next);
   co_await to_site.DescribeLogs();
   const Duration pause = Now() - paused_at;
   co_await BecomeStandby(from, to.settings());

@@ -17,7 +17,7 @@ constexpr Duration kLogPatience = 5s;
 Task<std::optional<Levels>> AskForLevels(Network& link, const Peer& peer) {
   Gather<Levels> answers;
   for (const Address& address : peer.addresses) {
-    answers.Add(0, link.Call(address, GetLevels{}));
+    answers.Add(0, link.Call(PeerAt(peer.name, address), GetLevels{}));
   }
   while (auto answer = co_await answers.Next()) {
     if (!answer->result.ok() || answer->result->name != peer.name) continue;

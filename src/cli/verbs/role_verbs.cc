@@ -272,11 +272,12 @@ class RejoinVerb : public Verb {
     const auto from = from_.Open(admin.config());
     if (reseed_) TellOfHistory(admin);
     ExportFile out(export_path_);
+    const bool only_receives = from->site().network().IsReceiver(admin.config().name());
     Rejoined rejoined;
     {
       Progress progress("rejoin");
       progress.Show("exporting, and going back to the fork");
-      rejoined = admin.Run(Rejoin(admin.site(), from->site(), out, reseed_));
+      rejoined = admin.Run(Rejoin(admin.site(), from->site(), out, reseed_, only_receives));
     }
     json_ ? PrintJson(rejoined, out) : PrintExported(out);
     std::ignore = std::fflush(stdout);

@@ -11,8 +11,6 @@ bool BeginsReign(const Settings& before, const Settings& after) { return after.e
 
 // Whether the peer is known to hold all that was confirmed before the reign that begins now.
 bool HoldsEarlierReigns(const Settings& before, const Peer& peer) {
-  // Without a word, as after an upgrade, no peer has been told of any lack.
-  if (!before.awaited) return true;
   if (!Reigns(before)) {
     return peer.name == (before.leader.empty() ? before.awaited->primary : before.leader);
   }
@@ -23,7 +21,11 @@ bool HoldsEarlierReigns(const Settings& before, const Peer& peer) {
 Ruling AwaitedSince(const Settings& before, const Settings& after, const Peer& peer,
                     const Ruling& now) {
   const Ruling always{now.reign};
-  if (BeginsReign(before, after)) return HoldsEarlierReigns(before, peer) ? always : now;
+  if (BeginsReign(before, after)) {
+    // With no word, as after an upgrade, any peer may still be catching up.
+    return before.awaited && after.awaited && HoldsEarlierReigns(before, peer) ? always : now;
+  }
+  if (before.level < FormatLevel::kSafeguards) return now;
   if (!before.awaited) return Awaits(before, peer.name) ? always : now;
   const AwaitedPeers::Entry* entry = before.awaited->Find(peer.name, peer.id);
   return entry != nullptr ? entry->since.value_or(now) : now;
@@ -61,7 +63,17 @@ bool Reigns(const Settings& settings) {
 
 bool IsNewsTo(const Settings& settings, const AwaitedPeers& heard) {
   if (heard.ruled.reign.founder != settings.founder()) return false;
+  if (heard.ruled.reign == settings.renounced) return false;
   return !settings.awaited || heard.ruled.IsAfter(settings.awaited->ruled);
+}
+
+AwaitedPeers UnstoredWordOf(const Settings& primary) {
+  AwaitedPeers word = WordOf(primary, primary);
+  word.ruled.version = primary.version;
+  for (AwaitedPeers::Entry& entry : word.peers) {
+    if (entry.since) entry.since = Ruling{word.ruled.reign};
+  }
+  return word;
 }
 
 void ReviewWhoIsAwaited(const Settings& before, Settings& after) {

@@ -63,6 +63,9 @@ bool Reigns(const Settings& settings);
 // Whether `heard` should take the place of what the cluster knows.
 bool IsNewsTo(const Settings& settings, const AwaitedPeers& heard);
 
+// The word of a primary that stores none. It tells who is awaited, but not since when.
+AwaitedPeers UnstoredWordOf(const Settings& primary);
+
 // For ChangeSettings. Ends all pauses when a reign begins or ends here, and keeps a primary's word
 // in step with its peers.
 void ReviewWhoIsAwaited(const Settings& before, Settings& after);

@@ -86,7 +86,7 @@ TEST_F(WordOfAPrimary, IsNotStoredUntilTheLevelAllowsIt) {
   SetPaused(true);
   EXPECT_FALSE(own.awaited.has_value());
   ChangeSettings(own, [](Settings& settings) { settings.level = FormatLevel::kSafeguards; });
-  EXPECT_EQ(Since("b")->version, 0);
+  EXPECT_EQ(Since("b"), own.awaited->ruled) << "it may still be catching up";
   EXPECT_EQ(Since("c"), std::nullopt);
 }
 

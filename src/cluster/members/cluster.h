@@ -22,6 +22,9 @@ class Cluster {
   const Settings& settings() const { return view_.settings; }
   ClusterClock& clock() { return clock_; }
   EtcdRuns& etcd_runs() { return etcd_runs_; }
+  // The latest word that this node has heard while the level did not let its cluster store one.
+  const std::optional<AwaitedPeers>& unstored_word() const { return unstored_word_; }
+  std::optional<AwaitedPeers>& unstored_word() { return unstored_word_; }
   // Notified when the view changes, and when a call to a healthy node fails.
   Signal& changed() { return changed_; }
 
@@ -92,6 +95,7 @@ class Cluster {
   View view_;
   ClusterClock clock_{view_.settings};
   EtcdRuns etcd_runs_{meta_};
+  std::optional<AwaitedPeers> unstored_word_;
   Signal changed_;
   std::map<NodeId, Failure> failures_;
   std::map<NodeId, Incarnation> superseded_;  // The last of each node.

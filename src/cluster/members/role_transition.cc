@@ -79,7 +79,7 @@ void Apply(Settings& settings, const events::Hear& event) {
   // A cluster that follows nothing yet is in its own first era, or in none.
   const ClusterId founder = settings.LeadsFirstEra() ? settings.id : event.reign.founder;
   const Reign known = settings.followed.empty() ? Reign{founder, settings.era} : settings.followed;
-  if (IsIn<Founding>(settings) || event.reign.empty()) return;
+  if (IsIn<Founding>(settings) || event.reign.empty() || event.reign == settings.renounced) return;
   if (event.reign.Supersedes(known)) {
     if (IsIn<Primary, Pausing>(settings)) Enter(settings, Deposed{});
     Follow(settings, event.reign, event.leader);
@@ -90,9 +90,14 @@ void Apply(Settings& settings, const events::Hear& event) {
 
 void Apply(Settings& settings, const events::Join& event) {
   const Reign& followed = settings.followed;
-  if (!settings.TakesEntries() || event.reign.empty()) return;
+  if (!settings.TakesEntries() || event.reign.empty() || event.reign == settings.renounced) return;
   if (event.reign.IsForeignTo(followed) || followed.Supersedes(event.reign)) return;
   Follow(settings, event.reign, event.leader);
+}
+
+void Apply(Settings& settings, const events::Contest& event) {
+  const bool is_own = !event.reign.empty() && settings.followed == event.reign;
+  if (is_own && IsIn<Primary>(settings)) Enter(settings, Deposed{});
 }
 
 void Apply(Settings& settings, const events::Close& event) {
@@ -158,10 +163,20 @@ void Apply(Settings& settings, const events::StepDown& event) {
   if (is_later || event.reign == settings.followed) Follow(settings, event.reign, event.leader);
 }
 
+void Renounce(Settings& settings) {
+  // Its own peers may have followed that reign, and would tell it of that again.
+  if (settings.level >= FormatLevel::kSafeguards) settings.renounced = settings.followed;
+  settings.awaited.reset();
+  settings.reign_starts.reset();
+}
+
 void Apply(Settings& settings, const events::Yield& event) {
   Require(!IsIn<Founding, Restoring>(settings), settings, "rejoin");
   if (settings.followed.Supersedes(event.reign)) {
-    Fail(Fault::kRefused, "{} has seen a later promotion than {}", settings.name, event.leader);
+    if (!event.is_ignored || settings.leader != settings.name) {
+      Fail(Fault::kRefused, "{} has seen a later promotion than {}", settings.name, event.leader);
+    }
+    Renounce(settings);
   }
   GiveUpCut(settings);
   if (!IsIn<GoingBack, Rebuilt>(settings)) Enter(settings, Deposed{});
@@ -195,8 +210,11 @@ void Apply(Settings& settings, const events::Restored& event) {
   BeginReign(settings, {settings.id, event.reign.era, event.reign.stamp});
 }
 
-void CheckInvariants(const Settings& before, const Settings& after) {
-  HARBOR_CHECK(!before.followed.Supersedes(after.followed) && after.era >= before.era);
+void CheckInvariants(const Settings& before, const RoleEvent& event, const Settings& after) {
+  const auto* yield = std::get_if<events::Yield>(&event);
+  const bool may_renounce = yield != nullptr && yield->is_ignored && before.leader == before.name;
+  HARBOR_CHECK(may_renounce || !before.followed.Supersedes(after.followed));
+  HARBOR_CHECK(after.era >= before.era);
   if (after.TakesWrites() && after.followed == before.followed) {
     HARBOR_CHECK((IsIn<Primary, Pausing, Founding>(before)));
   } else if (after.TakesWrites()) {
@@ -211,7 +229,7 @@ void CheckInvariants(const Settings& before, const Settings& after) {
 Settings Transition(const Settings& before, const RoleEvent& event) {
   Settings after = before;
   std::visit([&after](const auto& one) { Apply(after, one); }, event);
-  CheckInvariants(before, after);
+  CheckInvariants(before, event, after);
   return after;
 }
 

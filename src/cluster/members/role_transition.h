@@ -3,7 +3,8 @@
 // Every change of a cluster's role, era or reign. No I/O. testkit/model/roles.pml checks the rules.
 //
 // Each step keeps these invariants:
-// 1. Within one history, the reign that a cluster follows never goes back.
+// 1. Within one history, the reign that a cluster follows never goes back. The one exception is a
+//    reign of its own that the primary has ignored. It may renounce that, for good.
 // 2. A cluster takes writes only in a reign that outranks all that it has known or reserved. So it
 //    gets them back under its old reign only from a pause, in which it has heard of no other.
 // 3. A primary never becomes a standby without first being frozen.
@@ -42,6 +43,10 @@ struct Join {
   Reign reign;
   std::string leader;
 };
+// That reign has outranked another only by wrong clocks. See reign_clock.h.
+struct Contest {
+  Reign reign;
+};
 
 // Commands make the rest. One that does not apply to the state is refused.
 
@@ -78,6 +83,7 @@ struct StepDown {
 struct Yield {
   Reign reign;
   std::string leader;
+  bool is_ignored = false;  // The leader trusts this cluster only to receive.
 };
 // `rejoin` has dropped what the leader lacks.
 struct Rejoin {};
@@ -102,7 +108,7 @@ using RoleEvent =
                  role_events::GoBack, role_events::Crown, role_events::Insist, role_events::Pause,
                  role_events::Resume, role_events::StepDown, role_events::Yield,
                  role_events::Rejoin, role_events::Recover, role_events::Restore,
-                 role_events::Restored>;
+                 role_events::Restored, role_events::Contest>;
 
 // The settings after `event`. Throws kRefused.
 [[nodiscard]] Settings Transition(const Settings& before, const RoleEvent& event);

@@ -53,6 +53,8 @@ const std::vector<Row> kTable = {
   {events::Hear{kEarlier, "dr"},    "=         =       =        =          =          =          =          =          =          ="},
   {events::Hear{kForeign, "dr"},    "=         =       =        =          =          =          =          =          =          ="},
   {events::Join{kLater, "dr"},      "=         =       =        =          =          =          =          =          =          ="},
+  {events::Contest{kKnown},         "=         deposed =        =          =          =          =          =          =          ="},
+  {events::Contest{kEarlier},       "=         =       =        =          =          =          =          =          =          ="},
   {events::Close{true},             "promoting -       -        =          =          =          =          =          =          -"},
   {events::Close{false},            "promoting -       -        =          =          =          =          deposed    =          -"},
   {events::Reopen{},                "-         -       -        -          -          -          standby    -          -          -"},

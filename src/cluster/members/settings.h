@@ -6,7 +6,7 @@
 #include "cluster/members/branch.h"
 #include "cluster/members/history_policy.h"
 #include "cluster/members/peer.h"
-#include "cluster/members/reign.h"
+#include "cluster/members/reign_start.h"
 #include "cluster/members/role.h"
 #include "core/base/level.h"
 #include "core/erasure/stripe.h"
@@ -41,6 +41,12 @@ struct Settings {
   // It never falls. A cluster from 0.3.0 or earlier cannot go back, so it gets that of 0.4.0.
   FormatLevel level = FormatLevel::kCollections;
   Added<AwaitedPeers> awaited;  // Its own word as the primary, or the latest that it has heard.
+  // Of the reign that it follows, and of the one whose entries it holds. See reign_clock.h.
+  Added<std::vector<ReignStart>> reign_starts;
+  // Its own reign as a peer that only receives, which it has given up and never follows again.
+  Added<Reign> renounced;
+  // A few of each peer's nodes. At other addresses, those are a copy of it.
+  Added<std::map<std::string, std::vector<NodeId>>> peer_nodes;
 
   // Exactly one of these holds. Ask them, and do not compare roles.
   bool TakesWrites() const { return role.Is<roles::Primary>() || role.Is<roles::Branch>(); }
@@ -72,7 +78,7 @@ struct Settings {
     use(self.version, self.id, self.name, self.code, self.logs, self.generation, shown, self.era,
         self.peers, cut_ms, self.demotions, self.followed, self.clock_steps_ms, self.primaries,
         self.kept, self.unseen, self.losses, state, self.leader, self.history, self.branches,
-        self.level, self.awaited);
+        self.level, self.awaited, self.reign_starts, self.renounced, self.peer_nodes);
   }
 };
 

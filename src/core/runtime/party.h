@@ -22,7 +22,13 @@ struct Party {
 struct Callee {
   Address address;
   Party party;
+  std::string peer;  // If set, only that cluster's certificates may take the call.
 };
+
+// Any node of the cluster of that name.
+inline Callee PeerAt(std::string name, Address address) {
+  return {std::move(address), {}, std::move(name)};
+}
 
 // For a question whose answer says who gave it, or is as good from anyone.
 inline Callee AnyoneAt(Address address) { return {std::move(address), {}}; }

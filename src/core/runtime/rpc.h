@@ -82,7 +82,7 @@ class Network {
                                      CallOptions options = {}) {
     return CallPacked<Request>(to, Pack(request), options);
   }
-  // Any node of a peer may answer. The request's Route names the cluster, or else the reply does.
+  // Any trusted cluster may answer. Use PeerAt if it matters which does.
   template <class Request>
     requires(CrossesClusters(Request::kMethod))
   Task<typename Request::Reply> Call(const Address& to, const Request& request,

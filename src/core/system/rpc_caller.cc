@@ -40,10 +40,12 @@ class RpcCaller::Connection final : public RpcConnection {
     FailAll(Error(Fault::kUnreachable, "this side closed the connection"));
   }
 
-  void Start(WireMessage request, Duration timeout, Future<Bytes> reply, CallCount& count) {
+  void Start(const std::string& peer, WireMessage request, Duration timeout, Future<Bytes> reply,
+             CallCount& count) {
     const bool for_peers_too = CrossesClusters(request.method);
     const bool is_foreign = trust_ != Trust::kNone && trust_ != Trust::kOwnCluster;
     if (is_foreign && !for_peers_too) return reply.Set(ForeignServerError());
+    if (is_foreign && IsOtherThan(peer)) return reply.Set(OtherPeerError(peer));
     if (!HasRoomFor(request.body.size())) {
       return reply.Set(Describe(Fault::kUnavailable, "too many bytes are waiting to be sent"));
     }
@@ -52,7 +54,7 @@ class RpcCaller::Connection final : public RpcConnection {
     const Instant deadline = last_used_ + std::min(timeout, kNever - last_used_);
     const auto timer = loop_.At(deadline, [this, id] { OnTimeout(id); });
     calls_.emplace(id, Call{std::move(reply), timer, last_used_, timeout, request.priority,
-                            for_peers_too, &count});
+                            for_peers_too, peer, &count});
     Send(std::move(request));
   }
 
@@ -73,6 +75,7 @@ class RpcCaller::Connection final : public RpcConnection {
     Duration timeout;
     Priority priority;
     bool for_peers_too;
+    std::string peer;
     CallCount* count;
   };
   using Calls = std::unordered_map<uint64_t, Call>;
@@ -83,7 +86,11 @@ class RpcCaller::Connection final : public RpcConnection {
     if (trust_ == Trust::kOwnCluster) return;
     for (auto next = calls_.begin(); next != calls_.end();) {
       const auto call = next++;
-      if (!call->second.for_peers_too) Abandon(call, ForeignServerError());
+      if (!call->second.for_peers_too) {
+        Abandon(call, ForeignServerError());
+      } else if (IsOtherThan(call->second.peer)) {
+        Abandon(call, OtherPeerError(call->second.peer));
+      }
     }
   }
 
@@ -158,6 +165,15 @@ class RpcCaller::Connection final : public RpcConnection {
     return Describe(Fault::kRefused, "it belongs to a peer cluster, and gets only mirror.* calls");
   }
 
+  bool IsOtherThan(const std::string& peer) const {
+    return !peer.empty() && !channel_->MaySpeakFor(peer);
+  }
+
+  // As if nobody were there, since callers take a refusal for the peer's own word.
+  Error OtherPeerError(const std::string& peer) const {
+    return Describe(Fault::kUnreachable, "its certificate is of another cluster than " + peer);
+  }
+
   RpcCaller& caller_;
   const Traffic traffic_;
   const Address address_;
@@ -183,8 +199,9 @@ void RpcCaller::NoteHandshake(Duration took) {
   handshake_at_ = loop_.Now();
 }
 
-void RpcCaller::Send(const Address& to, WireMessage request, Duration timeout,
+void RpcCaller::Send(const Callee& callee, WireMessage request, Duration timeout,
                      Future<Bytes> reply) {
+  const Address& to = callee.address;
   Traffic traffic = kBulk;
   if (request.priority == Priority::kCommit) traffic = kCommits;
   if (request.priority == Priority::kRead) traffic = kReads;
@@ -201,7 +218,7 @@ void RpcCaller::Send(const Address& to, WireMessage request, Duration timeout,
       return reply.Set(bad_address);
     }
   }
-  found->second->Start(std::move(request), timeout, std::move(reply), count);
+  found->second->Start(callee.peer, std::move(request), timeout, std::move(reply), count);
 }
 
 void RpcCaller::Tidy(bool credentials_changed) {

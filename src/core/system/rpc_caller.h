@@ -17,7 +17,7 @@ class RpcCaller {
   RpcCaller(AsioLoop& loop, TlsCredentials& credentials);
   ~RpcCaller();
 
-  void Send(const Address& to, WireMessage request, Duration timeout, Future<Bytes> reply);
+  void Send(const Callee& to, WireMessage request, Duration timeout, Future<Bytes> reply);
   // Closes connections that have long been idle, are no longer trusted, or lead to an address that
   // their name has left.
   void Tidy(bool credentials_changed);

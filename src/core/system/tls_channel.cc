@@ -56,6 +56,11 @@ void SetOptions(int socket) {
   KeepAlive(socket, /*patience=*/20s);
 }
 
+const X509* VerifiedRoot(const SSL* ssl) {
+  const auto* chain = SSL_get0_verified_chain(ssl);
+  return sk_X509_num(chain) > 0 ? sk_X509_value(chain, sk_X509_num(chain) - 1) : nullptr;
+}
+
 }  // namespace
 
 TlsChannel::TlsChannel(AsioLoop& loop, TlsCredentials& credentials, User& user)
@@ -157,9 +162,13 @@ const BIO_METHOD* TlsChannel::BioMethod() {
 }
 
 TlsChannel::Trust TlsChannel::trust() const {
-  const auto* chain = SSL_get0_verified_chain(ssl_.get());
-  if (sk_X509_num(chain) <= 0) return Trust::kNone;
-  return credentials_.TrustIn(sk_X509_value(chain, sk_X509_num(chain) - 1));
+  const X509* root = VerifiedRoot(ssl_.get());
+  return root != nullptr ? credentials_.TrustIn(root) : Trust::kNone;
+}
+
+bool TlsChannel::MaySpeakFor(std::string_view cluster) const {
+  const X509* root = VerifiedRoot(ssl_.get());
+  return root != nullptr && credentials_.MaySpeakFor(root, cluster);
 }
 
 void TlsChannel::AwaitReadable() {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/asio/ssl/context.hpp>
+#include <map>
 #include <utility>
 
 #include "core/base/error.h"
@@ -82,6 +83,7 @@ struct TlsCredentials::Loaded {
     peer_roots.clear();
     receiver_roots.clear();
     receivers.clear();
+    roots_by_name.clear();
     for (const fs::path& path : paths) {
       AddPeer(path);
     }
@@ -92,6 +94,8 @@ struct TlsCredentials::Loaded {
   void AddPeer(const fs::path& path) {
     try {
       const bool only_receives = OnlyReceives(RightIn(ReadWholeFile(path)));
+      std::vector<CertificatePtr> named = ReadCertificates(path);
+      std::ranges::move(named, std::back_inserter(roots_by_name[path.stem()]));
       if (only_receives) receivers.push_back(path.stem());
       std::ranges::move(ReadCertificates(path),
                         std::back_inserter(only_receives ? receiver_roots : peer_roots));
@@ -170,6 +174,7 @@ struct TlsCredentials::Loaded {
   std::vector<CertificatePtr> peer_roots;
   std::vector<CertificatePtr> receiver_roots;
   std::vector<std::string> receivers;
+  std::map<std::string, std::vector<CertificatePtr>, std::less<>> roots_by_name;
   std::string peers_stamp;
   WallMs expiry_ms = 0;
   Context mutual;
@@ -226,6 +231,15 @@ TlsCredentials::Trust TlsCredentials::TrustIn(const X509* root) const {
 
 bool TlsCredentials::IsReceiver(std::string_view cluster) const {
   return std::ranges::count(loaded_->receivers, cluster) > 0;
+}
+
+bool TlsCredentials::MaySpeakFor(const X509* root, std::string_view cluster) const {
+  const Trust trust = TrustIn(root);
+  // Clusters may share an authority.
+  if (trust == Trust::kOwnCluster) return true;
+  const auto named = loaded_->roots_by_name.find(cluster);
+  if (named == loaded_->roots_by_name.end()) return trust == Trust::kPeerCluster;
+  return Contains(named->second, root);
 }
 
 WallMs TlsCredentials::Expiry() const { return loaded_->expiry_ms; }

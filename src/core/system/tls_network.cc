@@ -39,7 +39,7 @@ Future<Bytes> TlsNetwork::Send(const Callee& to, std::string_view method, Bytes 
   if (listener_ && to.address == own_address_) {
     CallSelf(std::move(request), options.timeout, reply);
   } else {
-    caller_->Send(to.address, std::move(request), options.timeout, reply);
+    caller_->Send(to, std::move(request), options.timeout, reply);
   }
   return reply;
 }

@@ -125,7 +125,10 @@ void TrustPeer(const Config& config, const std::string& peer, const fs::path& au
     Fail(Fault::kInvalid, "{} is this cluster's own authority", authority.string());
   }
   fs::create_directories(config.tls_dir / "peers");
-  const PeerRight right = RightOf(config, peer).value_or(PeerRight::kByDefault);
+  const Peer* listed = config.core.initial.FindPeer(peer);
+  const bool is_filtered = listed != nullptr && !listed->filter.Keeps("");
+  const PeerRight right =
+      RightOf(config, peer).value_or(is_filtered ? PeerRight::kFiltered : PeerRight::kByDefault);
   WriteWholeFile(PeerFile(config, peer), WithRight(pem, right));
 }
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "testkit/fakes/test_errors.h"
 #include "testkit/simulator/crowd.h"
 #include "testkit/simulator/scenario.h"
 
@@ -20,6 +21,36 @@ TEST(Receiver, ThatIsPromotedChangesNoOtherCluster) {
     EXPECT_EQ(scenario.dr().view().settings.followed, followed);
     EXPECT_EQ(scenario.Status(scenario.dr()).source, "primary");
     scenario.AwaitWatermark(scenario.Status(scenario.primary()).last + 1);
+  }
+}
+
+TEST(Receiver, RejoinsAfterItsPromotionThoughAnotherSiteFollowedThat) {
+  for (const bool reseed : {false, true}) {
+    Scenario scenario(MakePlan(Topology::kChain, {1, 2}));
+    scenario.world().fabric().receivers = {{"primary", "dr"}, {"primary", "far"}};
+    Crowd crowd(scenario);
+    Site& primary = scenario.primary();
+    *crowd.Run(crowd.Promote(scenario.dr(), /*force=*/true));
+    scenario.RunFor(5s);
+    *crowd.Run(crowd.Rejoin(scenario.dr(), primary, reseed));
+    scenario.RunFor(10s);
+    EXPECT_EQ(primary.view().settings.era, 1);
+    scenario.AwaitWatermark(scenario.Status(primary).last + 1);
+  }
+}
+
+TEST(Receiver, DoesNotLeaveAnothersLaterPromotion) {
+  Scenario scenario(MakePlan(Topology::kChain, {1, 2}));
+  sim::Fabric& fabric = scenario.world().fabric();
+  fabric.receivers = {{"primary", "far"}, {"dr", "far"}};
+  Crowd crowd(scenario);
+  Site& far = scenario.site("far");
+  fabric.Cut("primary", "dr");
+  for (Site* site : {&scenario.dr(), &far}) {
+    *crowd.Run(crowd.Promote(*site, /*force=*/true));
+    scenario.RunFor(5s);
+    const Result<> rejoined = crowd.Run(crowd.Rejoin(far, scenario.primary(), /*reseed=*/false));
+    EXPECT_TRUE(FailedWith(rejoined, Fault::kRefused, "a later promotion"));
   }
 }
 

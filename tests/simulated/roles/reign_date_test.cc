@@ -1,8 +1,8 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cli/operate/promote.h"
 #include "testkit/simulator/clocks_fixture.h"
+#include "testkit/simulator/crowd.h"
 #include "testkit/simulator/upgrades.h"
 
 namespace harbor::simulate {
@@ -89,29 +89,145 @@ TEST(Promote, IsOrderedAfterABootWhateverThePrimarysClocksSaid) {
   EXPECT_TRUE(OutranksABootedSite(-10min, 0s));
 }
 
-TEST(OpenBug, ASiteThatIsNotFinalizedOutranksALaterPromotion) {
+Plan BeforeTheUpgrade() {
   Plan plan = MakePlan(Topology::kFanOut);
   plan.ceiling = FormatLevel::kCollections;
-  Scenario scenario(plan);
-  Clocks::Skew(scenario.primary(), -10min);
-  AwaitMirrored(scenario, scenario.primary());
-  Site& far = scenario.site("far");
-  Install(far, FormatLevel::kNewest);
-  for (Node& node : far.nodes()) {
-    far.Boot(node);
-    scenario.RunFor(1s);
-  }
-  *scenario.Attempt(Finalize(far, /*force=*/true));
-  scenario.RunFor(5s);
-  const Reign earlier =
-      scenario.Attempt(PlanPromotion(scenario.dr(), scenario.dr().admin()))->reign;
-  scenario.RunFor(5s);
-  const Reign later = scenario.Attempt(PlanPromotion(far, far.admin()))->reign;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(later.Supersedes(earlier)), "Supersedes");
+  return plan;
 }
 
-TEST(OpenBug, ASiteThatBootsWithFastClocksOutranksALaterPromotion) {
-  EXPECT_FALSE(OutranksABootedSite(0s, 10min));
+void Upgrade(Scenario& scenario, Site& site) {
+  Install(site, FormatLevel::kNewest);
+  for (Node& node : site.nodes()) {
+    site.Boot(node);
+    scenario.RunFor(1s);
+  }
+  *scenario.Attempt(Finalize(site, /*force=*/true));
+  scenario.RunFor(5s);
+}
+
+// Often enough that chance cannot pass for order.
+void ExpectOrderedInTurns(Scenario& scenario, Site& one, Site& other) {
+  Reign earlier = one.view().settings.followed;
+  for (int turn = 0; turn < 10; ++turn) {
+    scenario.RunFor(3s);
+    Site& site = turn % 2 == 0 ? one : other;
+    const Reign reign = scenario.Attempt(PlanPromotion(site, site.admin()))->reign;
+    EXPECT_TRUE(reign.Supersedes(std::exchange(earlier, reign))) << turn;
+  }
+}
+
+TEST(Promote, IsOrderedWhileOnlyOneStandbyIsFinalized) {
+  Scenario scenario(BeforeTheUpgrade());
+  Clocks::Skew(scenario.primary(), -10min);
+  AwaitMirrored(scenario, scenario.primary());
+  for (const char* name : {"far", "primary"}) {
+    Upgrade(scenario, scenario.site(name));
+    ExpectOrderedInTurns(scenario, scenario.dr(), scenario.site("far"));
+  }
+}
+
+TEST(Promote, IsOrderedAfterAReignThatWasStampedBeforeTheUpgrade) {
+  Scenario scenario(BeforeTheUpgrade());
+  Clocks::Skew(scenario.primary(), -10min);
+  Crowd crowd(scenario);
+  *crowd.Run(crowd.Switchover(scenario.primary(), scenario.dr()));
+  *crowd.Run(crowd.Switchover(scenario.dr(), scenario.primary()));
+  for (const char* name : {"far", "dr", "primary"}) {
+    Upgrade(scenario, scenario.site(name));
+  }
+  ExpectOrderedInTurns(scenario, scenario.dr(), scenario.site("far"));
+}
+
+// "dr" and then "far" are promoted, while no site can reach another.
+class TwoPromotions : public testing::Test {
+ protected:
+  TwoPromotions() {
+    scenario.RunFor(5s);
+    for (const auto& [one, other] :
+         {std::pair("primary", "dr"), {"primary", "far"}, {"dr", "far"}}) {
+      scenario.world().fabric().Cut(one, other);
+    }
+  }
+
+  void Boot(Site& site, Duration skew) {
+    Clocks::Stop(site, /*new_boot=*/true);
+    Clocks::Skew(site, skew);
+    site.BootStopped();
+    scenario.RunFor(10s);
+  }
+  void PromoteBoth() {
+    for (Site* site : {&earlier, &later}) {
+      *crowd.Run(crowd.Promote(*site, /*force=*/false));
+      scenario.RunFor(10s);
+    }
+  }
+  std::string PrimariesAfterHealing() {
+    scenario.world().fabric().Heal();
+    scenario.RunFor(15s);
+    std::string names;
+    for (Site& site : scenario.sites()) {
+      if (site.view().settings.TakesWrites()) names += site.name();
+    }
+    return names;
+  }
+  void ExpectOperatorChooses(Site& chosen) {
+    ASSERT_EQ(PrimariesAfterHealing(), "");
+    *crowd.Run(crowd.Promote(chosen, /*force=*/true));
+    EXPECT_EQ(PrimariesAfterHealing(), chosen.name());
+  }
+
+  Scenario scenario{MakePlan(Topology::kFanOut, {1, 2})};
+  Crowd crowd{scenario};
+  Site& earlier = scenario.dr();
+  Site& later = scenario.site("far");
+};
+
+TEST_F(TwoPromotions, TheEarlierDoesNotStandByBootingWithFastClocks) {
+  Boot(earlier, 10min);
+  PromoteBoth();
+  ExpectOperatorChooses(later);
+}
+
+TEST_F(TwoPromotions, NorOnceAnotherBootHasPutThoseRight) {
+  Boot(earlier, 10min);
+  PromoteBoth();
+  Boot(earlier, 0s);
+  ExpectOperatorChooses(later);
+}
+
+TEST_F(TwoPromotions, NorBecauseTheLaterBootedWithSlowClocks) {
+  scenario.RunFor(30s);
+  Boot(later, -10min);
+  PromoteBoth();
+  ExpectOperatorChooses(earlier);
+}
+
+TEST_F(TwoPromotions, TheLaterStandsThroughBootsWithRightClocks) {
+  Boot(earlier, 0s);
+  Boot(later, 0s);
+  PromoteBoth();
+  Boot(earlier, 0s);
+  Boot(later, 0s);
+  EXPECT_EQ(PrimariesAfterHealing(), later.name());
+}
+
+TEST_F(TwoPromotions, TheLaterStandsThroughAnyBootsThatFollowBoth) {
+  PromoteBoth();
+  Boot(earlier, -10min);
+  Boot(later, 10min);
+  EXPECT_EQ(PrimariesAfterHealing(), later.name());
+}
+
+using OpenBugOfTwoPromotions = TwoPromotions;
+
+TEST_F(OpenBugOfTwoPromotions, ASecondOutageHidesThatTheEarlierHadFastClocks) {
+  Boot(earlier, 30s);
+  PromoteBoth();
+  Clocks::Stop(earlier, /*new_boot=*/true);
+  scenario.RunFor(1min);
+  Clocks::Skew(earlier, 0s);
+  earlier.BootStopped();
+  EXPECT_EQ(PrimariesAfterHealing(), earlier.name());
 }
 
 }  // namespace

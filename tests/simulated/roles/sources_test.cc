@@ -89,6 +89,9 @@ TEST_F(TwoSources, AStandbyDoesNotShipAgainTheForkThatARejoinDropped) {
   RejoinFar(/*reseed=*/false);
   scenario_.RunFor(10s);
   EXPECT_LT(scenario_.Status(far_).last, forked_end);
+  far_.Boot(scenario_.Owner(far_));
+  scenario_.RunFor(10s);
+  EXPECT_LT(scenario_.Status(far_).last, forked_end) << "after a takeover";
   scenario_.intercept = nullptr;
   scenario_.AwaitWatermark(forked_end + 1, "far");
 }

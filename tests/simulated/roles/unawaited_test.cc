@@ -9,6 +9,7 @@
 #include "testkit/simulator/console.h"
 #include "testkit/simulator/operator.h"
 #include "testkit/simulator/scenario.h"
+#include "testkit/simulator/upgrades.h"
 
 namespace harbor::simulate {
 namespace {
@@ -17,7 +18,8 @@ using testing::HasSubstr;
 
 class TwoStandbys : public testing::Test {
  protected:
-  explicit TwoStandbys(Topology topology = Topology::kFanOut) : scenario(MakePlan(topology)) {
+  explicit TwoStandbys(Topology topology = Topology::kFanOut) : TwoStandbys(MakePlan(topology)) {}
+  explicit TwoStandbys(Plan plan) : scenario(std::move(plan)) {
     AwaitMirrored(scenario, primary);
     scenario.RunFor(5s);
   }
@@ -135,6 +137,63 @@ class BehindARelay : public TwoStandbys {
 TEST_F(BehindARelay, ASiteKnowsThatNoReplyWaitsForIt) {
   fabric.Cut("dr", "far");
   EXPECT_THAT(Objection(far), HasSubstr("fed only by a standby"));
+  EXPECT_EQ(Objection(scenario.dr()), "");
+}
+
+class TwoStandbysBeforeFinalizing : public TwoStandbys {
+ protected:
+  TwoStandbysBeforeFinalizing() : TwoStandbys(AtLevelBelow(MakePlan(Topology::kFanOut))) {}
+
+  static Plan AtLevelBelow(Plan plan) {
+    plan.ceiling = FormatLevel::kCollections;
+    return plan;
+  }
+  void Roll(Site& site) {
+    Install(site, FormatLevel::kNewest);
+    for (Node& node : site.nodes()) {
+      site.Boot(node);
+      scenario.RunFor(6s);
+    }
+  }
+};
+
+TEST_F(TwoStandbysBeforeFinalizing, APausedOneNeedsForceEvenAfterItsNodesRestartInTurn) {
+  SetPaused(true);
+  scenario.RunFor(5s);
+  fabric.Cut("primary", "far");
+  fabric.Cut("dr", "far");
+  Roll(scenario.site("far"));
+  EXPECT_THAT(Objection(scenario.site("far")), HasSubstr("paused"));
+  EXPECT_EQ(Objection(scenario.dr()), "");
+}
+
+TEST_F(TwoStandbysBeforeFinalizing, AResumedOneNeedsNone) {
+  SetPaused(true);
+  SetPaused(false);
+  scenario.RunFor(5s);
+  EXPECT_EQ(Objection(scenario.site("far")), "");
+}
+
+TEST_F(TwoStandbysBeforeFinalizing, OneThatWasRemovedUntoldFindsThatOut) {
+  primary.ChangeSettings([](Settings& own) {
+    std::erase_if(own.peers, [](const Peer& peer) { return peer.name == "far"; });
+  });
+  fabric.Cut("dr", "far");
+  scenario.RunFor(10s);
+  EXPECT_THAT(Objection(scenario.site("far")), HasSubstr("removed"));
+}
+
+TEST_F(TwoStandbysBeforeFinalizing, FinalizingDoesNotVouchForOneThatIsBehind) {
+  SetPaused(true);
+  scenario.AwaitWatermark(scenario.Write());
+  Lose({Batch::kMethod, Land::kMethod});
+  SetPaused(false);
+  for (const char* name : {"far", "dr", "primary"}) {
+    Roll(scenario.site(name));
+    *scenario.Attempt(Finalize(scenario.site(name), /*force=*/true));
+  }
+  scenario.RunFor(10s);
+  EXPECT_THAT(Objection(scenario.site("far")), HasSubstr("not caught up"));
   EXPECT_EQ(Objection(scenario.dr()), "");
 }
 
