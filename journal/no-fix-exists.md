@@ -7,7 +7,7 @@ The first three rows were changed and tested. The rest is reasoning, and [the kn
 | --- | --- | --- |
 | A restored etcd looks like the real one | Births of files, and restarts of members | **Wrong** for copied files, and for an owner that stayed up. See [restored-etcd](restored-etcd.md). |
 | Two folders of 0.2.0 with one name look alike | The address in etcd's record | **Wrong.** [Only the folder at that address joins](bugs/writes-stay-on-retired-disks.md). |
-| A clone of a standby looks like the original | etcd's seal | **Narrowed.** A clone made by copying files has a lost etcd, and starts only after `recover` or with its seals removed. It then has the original's id, and every secret and byte that the original could show. |
+| A clone of a standby looks like the original | etcd's seal | **Narrowed.** A clone [at other addresses](bugs/a-clone-confirms-for-the-original.md) gets nothing until an operator names it. One that answers at the original's own addresses has every secret and byte that the original could show, and does what the original does after a restart, or after its disks are put back. |
 | Disk snapshots of etcd and of nodes, put back together | Births, boot ids, clocks | **Holds.** A snapshot keeps births. A new boot id and a later date are what any power cut leaves. Only a machine that was not put back knows, and to wait for all of them is to give up going on without m nodes. [More peers are now heard](bugs/a-past-with-no-trace-in-reach-is-served.md). |
 | A lost tail leaves no trace | A mark elsewhere for each commit | **Holds.** Whatever is synced before the reply is one more copy, and the case is that all such copies are gone. Whatever is written after the reply can miss the last write. Marks in etcd and on peers only shorten that window. A standby whose source lives [now catches up first](bugs/source-forgets-a-watermark-when-its-log-moves.md). |
 | A deposed primary serves until it hears | A lease from the standby | **Holds.** To the primary, a promotion behind a cut link is a cut link. A lease would stop it in both cases, and writes must never wait on DR. A [confirming user](../docs/applications/confirming.md) chooses to wait, and gets errors. |

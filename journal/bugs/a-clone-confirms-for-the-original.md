@@ -13,3 +13,5 @@
 **What remains** A clone that answers at the original's own addresses. If it has all that was confirmed, the primary sees a restart. If it has less, the primary sees disks that were put back, and must ship the rest again. `OpenBug.ACloneOfAStandbyConfirmsWhatTheOriginalLacks` shows this. No nodes are recorded before `upgrade finalize`.
 
 **Cost** A field in the settings. A site whose nodes all move at once needs that command.
+
+**Attacked** A model found that the fix seldom works for a large standby. Its nodes are recorded only if the sender's six addresses overlap the eight in the peer's entry. That is open, and has no test of its own. The ids could come in the reply to a call to the entry's addresses.

@@ -13,3 +13,5 @@
 **What remains** Nothing may be stored before `upgrade finalize`. Until then a site forgets the word if all its nodes restart out of reach of the others, and it has no goal while it catches up.
 
 **Cost** Until then, a few more small calls every 2 s.
+
+**Attacked** A model found two more cases, which are open. A deposed primary trusts its own old word, though it knows of a later reign, and so needs no `--force`. And if a primary goes back to 0.4.0 and then resumes a peer, that peer keeps the unstored pause, and wrongly needs `--force`. This fix caused the second.

@@ -13,3 +13,5 @@
 **Wrong guesses** An earlier fix gave the primary a new reign. That outranked real promotions, and was undone.
 
 **Cost** A field in the settings. A cluster that followed the renounced reign must be emptied.
+
+**Attacked** A model found that a renounced reign came back from a follower if it was not stored: before `upgrade finalize`, or after a second drill. It could then depose the real primary. `rejoin` now refuses in those cases if the receiver has peers of its own. `Renouncing.*` shows that, but was not run without the fix. A follower that was removed but not emptied can still bring the reign back.

@@ -31,6 +31,8 @@ class StreamCommitTest : public testing::TestWithParam<Code> {
   // Returns once every log has two streams open.
   void Start(Plan plan = WithSpareNodes(6), uint64_t seed = 1) {
     scenario_.emplace(std::move(plan), seed);
+    // Sites note their reign's age when they first meet, and a change of settings ends a grant.
+    if (scenario_->sites().size() > 1) scenario_->RunFor(5s);
     for (const LogId log : scenario_->logs()) {
       scenario_->Await("a grant of two streams", [&] {
         AwaitAnswer(*scenario_, site(), log, Clients::Request::kReadThenWrite);

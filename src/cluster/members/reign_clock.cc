@@ -80,6 +80,8 @@ bool IsMisordered(const ReignAge& winner, const ReignAge& loser, Duration slack)
       loser.reign.era >= winner.reign.era || loser.reign.Supersedes(winner.after);
   if (!winner.reign.Supersedes(loser.reign) || !was_unknown) return false;
   if (!winner.has_guessed_stamp && !loser.has_guessed_stamp) return false;
+  // It has booted with clocks from before its own promotion, so they are known to be wrong.
+  if (loser.guesses > 0 && loser.age_ms == 0) return false;
   const int64_t margin_ms = kClockToleranceMs + (slack + DriftIn(1ms * winner.age_ms)) / 1ms;
   if (winner.age_ms > loser.age_ms + margin_ms) return true;
   // A boot that put its clocks right has hidden its age, but its stamp is still to come.

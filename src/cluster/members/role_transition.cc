@@ -163,9 +163,16 @@ void Apply(Settings& settings, const events::StepDown& event) {
   if (is_later || event.reign == settings.followed) Follow(settings, event.reign, event.leader);
 }
 
-void Renounce(Settings& settings) {
+void Renounce(Settings& settings, const std::string& leader) {
   // Its own peers may have followed that reign, and would tell it of that again.
-  if (settings.level >= FormatLevel::kSafeguards) settings.renounced = settings.followed;
+  const bool can_store = settings.level >= FormatLevel::kSafeguards && !settings.renounced;
+  const auto is_another = [&](const Peer& peer) { return peer.name != leader; };
+  if (can_store) {
+    settings.renounced = settings.followed;
+  } else if (std::ranges::any_of(settings.peers, is_another)) {
+    Fail(Fault::kRefused, "{} has seen a later promotion than {}, and so may its peers have",
+         settings.name, leader);
+  }
   settings.awaited.reset();
   settings.reign_starts.reset();
 }
@@ -176,7 +183,7 @@ void Apply(Settings& settings, const events::Yield& event) {
     if (!event.is_ignored || settings.leader != settings.name) {
       Fail(Fault::kRefused, "{} has seen a later promotion than {}", settings.name, event.leader);
     }
-    Renounce(settings);
+    Renounce(settings, event.leader);
   }
   GiveUpCut(settings);
   if (!IsIn<GoingBack, Rebuilt>(settings)) Enter(settings, Deposed{});

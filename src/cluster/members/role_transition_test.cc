@@ -196,5 +196,18 @@ TEST(RoleTransition, TheLeadersNameBelongsToTheReignThatIsFollowed) {
   EXPECT_EQ(Transition(settings, events::Hear{kReserved, ""}).leader, "");
 }
 
+TEST(Renouncing, IsRefusedIfItCannotBeStoredAndAPeerMayHaveFollowed) {
+  const events::Yield yield{kEarlier, "primary", /*is_ignored=*/true};
+  Settings receiver = In(roles::Primary{});
+  receiver.leader = receiver.name;
+  receiver.level = FormatLevel::kSafeguards;
+  receiver.peers = {{.name = "primary"}, {.name = "follower"}};
+  EXPECT_EQ(Transition(receiver, yield).followed, kEarlier);
+  receiver.renounced = kReserved;
+  EXPECT_THROW(std::ignore = Transition(receiver, yield), Error);
+  receiver.peers.pop_back();
+  EXPECT_EQ(Transition(receiver, yield).followed, kEarlier);
+}
+
 }  // namespace
 }  // namespace harbor

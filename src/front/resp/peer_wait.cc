@@ -268,14 +268,11 @@ Task<> AwaitKeyInLog(Client& client, std::shared_ptr<ServedLog> log, KeyWait& wa
     return keeps && Covers(*log, peer, last) && log->LastReceiptFrom(peer.name) > stale;
   };
   wait.held = co_await AwaitLog(*log, deadline, [&] {
-    const bool is_held = std::ranges::any_of(client.node.view().settings.peers, holds);
-    if (!era) return is_held;
-    if (*era != EraOf(log->settings())) return false;
+    if (name || !era) return std::ranges::any_of(client.node.view().settings.peers, holds);
     // Any one peer may have been promoted, and so have ended the era.
     const Keepers keepers(*log);
-    const Keepers::Receipts receipts = keepers.Count(*log, last, stale);
-    const Keepers::Need need = keepers.OfKey(key);
-    return name ? is_held && (need.of_any & receipts.late).none() : receipts.Meet(need);
+    return *era == EraOf(log->settings()) &&
+           keepers.Count(*log, last, stale).Meet(keepers.OfKey(key));
   });
 }
 

@@ -40,6 +40,12 @@ std::function<void()> BackUp(Scenario& scenario, Site& site) {
   };
 }
 
+// It opens without those entries, and ends its grant when it next changes its settings.
+void ExcuseWhatDrPromised(Scenario& scenario) {
+  scenario.monitor().ExcuseWatermarks(true);
+  scenario.monitor().grants(scenario.dr()).PromiseAtMost(kLog, 0);
+}
+
 void Restart(Scenario& scenario, Site& site) {
   CutPower(site);
   site.BootStopped();
@@ -94,7 +100,7 @@ TEST(LostEnd, StopsAStandbyWhenSuchASourceComesIntoReach) {
   scenario.AwaitWatermark(last);
   TrimThrough(scenario, last);
   scenario.world().fabric().Cut("primary", "dr");
-  scenario.monitor().ExcuseWatermarks(true);
+  ExcuseWhatDrPromised(scenario);
   restore();
   scenario.Owner(scenario.dr());
   scenario.world().fabric().Heal();
@@ -147,7 +153,7 @@ TEST(LostEnd, StopsARelayWhenItsPeerComesIntoReach) {
   AwaitFar(scenario, scenario.Write(3));
   CutPower(scenario.primary());
   scenario.world().fabric().Cut("dr", "far");
-  scenario.monitor().ExcuseWatermarks(true);
+  ExcuseWhatDrPromised(scenario);
   restore();
   scenario.Owner(scenario.dr());
   scenario.world().fabric().Heal();

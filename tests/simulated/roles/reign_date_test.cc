@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cli/operate/promote.h"
@@ -218,6 +219,13 @@ TEST_F(TwoPromotions, TheLaterStandsThroughAnyBootsThatFollowBoth) {
   EXPECT_EQ(PrimariesAfterHealing(), later.name());
 }
 
+TEST_F(TwoPromotions, TheLaterStandsThoughTheEarlierReturnsWithClocksFromBeforeItsPromotion) {
+  Boot(earlier, 0s);
+  PromoteBoth();
+  Boot(earlier, -10min);
+  EXPECT_EQ(PrimariesAfterHealing(), later.name());
+}
+
 using OpenBugOfTwoPromotions = TwoPromotions;
 
 TEST_F(OpenBugOfTwoPromotions, ASecondOutageHidesThatTheEarlierHadFastClocks) {
@@ -228,6 +236,42 @@ TEST_F(OpenBugOfTwoPromotions, ASecondOutageHidesThatTheEarlierHadFastClocks) {
   Clocks::Skew(earlier, 0s);
   earlier.BootStopped();
   EXPECT_EQ(PrimariesAfterHealing(), earlier.name());
+}
+
+TEST_F(OpenBugOfTwoPromotions, ADeposedSitePassesOnAWrongWinnerWithoutItsAge) {
+  Boot(earlier, 10min);
+  PromoteBoth();
+  scenario.world().fabric().Heal();
+  scenario.world().fabric().Cut(earlier.name(), later.name());
+  scenario.RunFor(30s);
+  ASSERT_FALSE(later.view().settings.TakesWrites());
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(earlier.view().settings.TakesWrites()), "earlier");
+}
+
+TEST_F(OpenBugOfTwoPromotions, ASwitchoverForgetsThatAStampWasGuessed) {
+  scenario.RunFor(30s);
+  Boot(later, -10min);
+  PromoteBoth();
+  scenario.world().fabric().Heal();
+  for (const char* other : {"primary", "far"}) {
+    scenario.world().fabric().Cut(earlier.name(), other);
+  }
+  *crowd.Run(crowd.Rejoin(scenario.primary(), later, /*reseed=*/false));
+  scenario.RunFor(5s);
+  *crowd.Run(crowd.Switchover(later, scenario.primary()));
+  const std::string primaries = PrimariesAfterHealing();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(primaries, earlier.name()), "primaries");
+}
+
+TEST_F(OpenBugOfTwoPromotions, ADeposedPrimaryTrustsItsOwnOldWord) {
+  *crowd.Run(crowd.Promote(earlier, /*force=*/false));
+  scenario.world().fabric().Heal();
+  scenario.world().fabric().Cut("primary", "dr");
+  scenario.RunFor(15s);
+  ASSERT_FALSE(scenario.primary().view().settings.TakesWrites());
+  scenario.world().fabric().Cut("primary", "far");
+  const bool is_promoted = crowd.Run(crowd.Promote(scenario.primary(), /*force=*/false)).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_promoted), "is_promoted");
 }
 
 }  // namespace
