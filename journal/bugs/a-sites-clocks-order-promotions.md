@@ -23,4 +23,4 @@ Two more cases could be told, but are not. A wrong winner that has since handed 
 **Cost** With wrong clocks at a boot, both sites may stop even where the order was right.
 
 **Attacked** A model then found four more cases. One was new: a loser that returned with clocks from before its own promotion stopped the rightful primary. Such an age now contests nothing, and `TwoPromotions.TheLaterStandsThoughTheEarlierReturns...` failed before.
-Three are open, and 0.4.0 has them too. A deposed site passes on a reign without its age, to a rival that cannot reach the winner. A switchover forgets that a stamp was guessed. And a loser that is not finalized gives no age. The first two have tests in `OpenBugOfTwoPromotions`.
+Three are open, and 0.4.0 has them too. A deposed site passes on a reign without its age, to a rival that cannot reach the winner. A switchover forgets that a stamp was guessed. And a loser that is not finalized gives no age. The first has a test in `OpenBugOfTwoPromotions`. Our one simulation of the second did not show it.

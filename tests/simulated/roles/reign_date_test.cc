@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "cli/operate/promote.h"
+#include "mirror/awaited_word.h"
 #include "testkit/simulator/clocks_fixture.h"
 #include "testkit/simulator/crowd.h"
 #include "testkit/simulator/upgrades.h"
@@ -248,28 +249,16 @@ TEST_F(OpenBugOfTwoPromotions, ADeposedSitePassesOnAWrongWinnerWithoutItsAge) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(earlier.view().settings.TakesWrites()), "earlier");
 }
 
-TEST_F(OpenBugOfTwoPromotions, ASwitchoverForgetsThatAStampWasGuessed) {
-  scenario.RunFor(30s);
-  Boot(later, -10min);
-  PromoteBoth();
-  scenario.world().fabric().Heal();
-  for (const char* other : {"primary", "far"}) {
-    scenario.world().fabric().Cut(earlier.name(), other);
-  }
-  *crowd.Run(crowd.Rejoin(scenario.primary(), later, /*reseed=*/false));
-  scenario.RunFor(5s);
-  *crowd.Run(crowd.Switchover(later, scenario.primary()));
-  const std::string primaries = PrimariesAfterHealing();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(primaries, earlier.name()), "primaries");
-}
-
 TEST_F(OpenBugOfTwoPromotions, ADeposedPrimaryTrustsItsOwnOldWord) {
   *crowd.Run(crowd.Promote(earlier, /*force=*/false));
-  scenario.world().fabric().Heal();
-  scenario.world().fabric().Cut("primary", "dr");
-  scenario.RunFor(15s);
-  ASSERT_FALSE(scenario.primary().view().settings.TakesWrites());
-  scenario.world().fabric().Cut("primary", "far");
+  // As when a third site tells it of the reign, but not of who is awaited in it.
+  scenario.intercept = [](const Scenario::Message& message) {
+    return Scenario::Fate{.lost = message.method == SwapWord::kMethod};
+  };
+  ASSERT_EQ(PrimariesAfterHealing(), earlier.name());
+  for (const char* other : {"dr", "far"}) {
+    scenario.world().fabric().Cut("primary", other);
+  }
   const bool is_promoted = crowd.Run(crowd.Promote(scenario.primary(), /*force=*/false)).ok();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_promoted), "is_promoted");
 }
