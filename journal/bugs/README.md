@@ -6,33 +6,30 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 
 [What is open in 0.4.1](../open-in-0.4.1.md) also has the parts that fixes left.
 
-- [A trusted peer can answer for another](a-peer-can-answer-for-another.md)
-- [A dated deadline misses the site's date by up to 100 ms (open)](dated-deadline-misses-the-sites-date.md)
-- [The SHA-256 sum of a long password logs in (open)](digest-of-a-long-password-logs-in.md)
-- [A stream's `DUMP` can crash a newer Redis or Valkey (open)](dump-of-a-stream-harms-newer-servers.md)
-- [A stream's idle times leave out outages (open)](idle-times-leave-out-outages.md)
-- [Seven overlapping `recover` commands leave the site down (open)](many-recovers-stop-the-site.md)
-- [After many changes of role, a switchover invents an outage (open)](many-role-changes-invent-an-outage.md)
-- [A peer that was removed on 0.4.0 is promoted without `--force` (open)](peer-removed-before-the-upgrade-needs-no-force.md)
-- [A promoted receiver makes the good standby need `--force` (open)](promoted-receiver-blocks-the-good-standby.md)
-- [Around an upgrade, an earlier promotion can depose a later one (open)](promotions-are-misordered-around-an-upgrade.md)
-- [A replaced primary still confirms in two ways through another peer (open)](replaced-primary-confirms-through-another-peer.md)
 - [After a power cut, a 3x log waited for holders that stayed off (open below six nodes)](3x-log-waits-after-a-power-cut.md)
 - [A 3x log waits after a power cut that takes its nodes one by one (open below ten nodes)](3x-log-waits-after-an-uneven-power-cut.md)
 - [A 3x log waits after a power cut of six nodes in uneven domains (open)](3x-log-waits-in-uneven-domains.md)
-- [A past that nothing running can tell from the present is served (no fix exists)](a-past-with-no-trace-in-reach-is-served.md)
 - [Commits through streams add two waits (partly open)](streams-add-two-waits.md)
 - [Disks with no room for the smallest merge stayed full (partly open)](disks-too-full-for-any-merge.md)
-- [A full standby took no deletes, and trims what a consistent promotion needs (partly open)](full-standby-cannot-free-itself.md)
-- [Large values take a node past a small `storage.memory` (open)](large-values-pass-a-small-memory.md)
 - [On one saturated disk, overload lags by seconds and can shun nodes (open)](overload-on-one-saturated-disk.md)
-- [A library can send a watched transaction where nothing is watched (no fix exists)](library-sends-a-watched-transaction-elsewhere.md)
-- [A peer that stayed up can leave an outage unmeasured (open)](peer-that-stayed-up-measures-nothing.md)
 - [On `3x`, `recover` waited with one node emptied and one dead (partly open)](recover-waits-with-one-node-emptied-and-one-dead.md)
 - [A doubt of `recover` outlasts the return of the true disks (open)](recovers-doubt-outlasts-the-true-disks.md)
-- [Only one of two scans on a connection hears of a move (no fix exists)](second-scan-on-a-connection-misses-a-move.md)
 - [A log can move twice when nodes die together (open)](log-moves-twice-when-nodes-die-together.md)
 - [`harbor up` with 600 or 1,000 nodes does not come up on 32 cores (partly open)](up-with-a-thousand-nodes.md)
+- [A clone of a standby confirms what the original lacks](a-clone-confirms-for-the-original.md)
+- [A past that nothing running can tell from the present is served (no fix exists)](a-past-with-no-trace-in-reach-is-served.md)
+- [A site's fast clocks make an earlier promotion depose a later one](a-sites-clocks-order-promotions.md)
+- [Clocks that fall behind in an unwatched outage serve keys late (partly open)](clocks-behind-in-an-unwatched-outage.md)
+- [A full standby took no deletes, and trims what a consistent promotion needs (partly open)](full-standby-cannot-free-itself.md)
+- [Large values take a node past a small `storage.memory` (open)](large-values-pass-a-small-memory.md)
+- [A library can send a watched transaction where nothing is watched (narrowed)](library-sends-a-watched-transaction-elsewhere.md)
+- [Each promotion makes keys late by a message's delay (open)](promotions-make-keys-late.md)
+- [`recover` took another cluster's directory (open for files of 0.1.0)](recover-takes-another-clusters-directory.md)
+- [A replaced primary still confirms in two ways through another peer (open)](replaced-primary-confirms-through-another-peer.md)
+- [A command that is sent again counts twice (no fix exists)](resent-command-counts-twice.md)
+- [A scan does not hear of a move between two of its nodes (narrowed)](second-scan-on-a-connection-misses-a-move.md)
+- [A source forgot its peer's watermark when its log moved (partly open)](source-forgets-a-watermark-when-its-log-moves.md)
+- [An upgrade from 0.3.0 can leave an outage unmeasured (open)](standby-from-0.3.0-has-no-lead.md)
 - [A wait in a later packet can confirm before its unawaited write (no fix exists)](wait-in-a-later-packet-misses-its-write.md)
 
 ## 1. Role changes committed on stale checks
@@ -549,7 +546,6 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [A killed switchover leaves the writes paused](a-killed-switchover-leaves-writes-paused.md)
 - [A cluster that only receives can depose or fill its source](a-receiver-deposes-its-source.md)
 - [A relay ships a dropped fork again](a-relay-ships-a-dropped-fork-again.md)
-- [A site's fast clocks make an earlier promotion depose a later one](a-sites-clocks-order-promotions.md)
 - [A stale standby fills a reseed](a-stale-standby-fills-a-reseed.md)
 - [`accept-loss` gave an all-clear for logs that it could not ask](accept-loss-gives-a-false-all-clear.md)
 - [An added node took a branch's port, and a drill wrote to the real data](added-node-takes-a-branchs-port.md)
@@ -616,7 +612,6 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [After a small seed, `math.random` began with its lowest value](seeded-random-starts-with-one.md)
 - [Silence is taken for "no"](silence-is-taken-for-no.md)
 - [A slow `peer add` wrote back a pause that had ended](slow-peer-add-undoes-a-resume.md)
-- [A source forgot its peer's watermark when its log moved](source-forgets-a-watermark-when-its-log-moves.md)
 - [An import from a split-off replica deleted another source's keys](split-replica-takes-anothers-notes.md)
 - [`SSCAN` missed members that were never removed](sscan-misses-members.md)
 - [A waiter that read no replies held up the next one's pop](stalled-waiter-holds-up-the-next.md)
@@ -634,3 +629,41 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [A watched transaction got `READONLY`, and Glide repeated it unguarded](watched-transaction-gets-readonly.md)
 - [A watermark outlived its peer's loss](watermark-outlives-its-peers-loss.md)
 - [One `XREAD` got two replies](xread-puts-a-connection-out-of-step.md)
+- [A trusted peer could answer for another](a-peer-can-answer-for-another.md)
+- [`backup run --follow` stopped for good, or stored rounds under a bare mount point](backup-follower-stops-for-good.md)
+- [Nothing could settle a branch's outage](branch-has-no-way-to-settle-an-outage.md)
+- [An export or a restored backup got the length of an outage wrong](copies-guess-an-outages-length.md)
+- [Known damage was forgotten when its log moved](damage-is-forgotten-when-its-log-moves.md)
+- [A dated deadline came up to 100 ms before the site's date reached it](dated-deadline-misses-the-sites-date.md)
+- [The SHA-256 sum of a long password logged in](digest-of-a-long-password-logs-in.md)
+- [A stream's `DUMP` could crash a newer Redis or Valkey](dump-of-a-stream-harms-newer-servers.md)
+- [`EXPIRE` with `GT` shortened a key's life after a boot with clocks ahead](expire-gt-compares-with-a-guess.md)
+- [A failed rebuild passed for a loss](failed-rebuild-passes-for-a-loss.md)
+- [The fleet's client hung if it was stopped while a thread started](fleet-client-hangs-on-an-early-signal.md)
+- [An import that followed its source missed three changes](following-import-misses-changes-of-its-sides.md)
+- [A gap that was measured between two heard leads could be too long](gap-measured-by-two-lower-bounds.md)
+- [`XGROUP SETID` woke no reader](group-that-is-set-back-wakes-no-reader.md)
+- [A stream's idle times left out outages](idle-times-leave-out-outages.md)
+- [An import, or any reader that reconnects, went on across a fork](import-follows-across-a-fork.md)
+- [A key that had outlived 32 outages gave errors after its deadline](key-that-outlived-many-outages-is-in-doubt.md)
+- [An import that was killed during its pause left the source closed](killed-cutover-leaves-its-source-closed.md)
+- [`settle-outage` under right clocks expired keys up to 100 ms early](lagging-date-counts-as-outage.md)
+- [A lone etcd member missed damage to its revisions](lone-etcd-misses-a-damaged-revision.md)
+- [Seven overlapping `recover` commands left the site down](many-recovers-stop-the-site.md)
+- [After many changes of role, a switchover invented an outage](many-role-changes-invent-an-outage.md)
+- [`harbor etcd --new` on a member that had run undid commits](member-called-new-undoes-commits.md)
+- [Around an upgrade, a peer that was not awaited needed no `--force`](peer-removed-before-the-upgrade-needs-no-force.md)
+- [A peer that was starting too was not heard](peer-that-starts-too-is-not-heard.md)
+- [A paused peer that stayed up left an outage unmeasured](peer-that-stayed-up-measures-nothing.md)
+- [A promoted receiver made the good standby need `--force`, and could not rejoin](promoted-receiver-blocks-the-good-standby.md)
+- [Around an upgrade, an earlier promotion deposed a later one](promotions-are-misordered-around-an-upgrade.md)
+- [A read-only user held up a log's writes through `WATCH`](read-only-user-holds-a-log-through-watch.md)
+- [A reseed left no second copy until the new one was whole](reseed-leaves-no-second-copy.md)
+- [A restart or a drain beside a full disk dropped all history](restart-beside-a-full-disk-drops-history.md)
+- [A restarted node forgot a small step of the clocks, and dated keys expired early](restarted-node-forgets-a-small-step.md)
+- [Readers saw a large collection half restored](restore-shows-a-large-key-half-done.md)
+- [A primary below full width stopped shipping at its peer's first hiccup](shipper-waits-for-its-directory.md)
+- [Small steps of the clocks that added up to over a second were never followed](small-steps-add-up-unrecorded.md)
+- [A takeover just after a `rejoin` let the dropped fork back in](takeover-lets-a-dropped-fork-back-in.md)
+- [Too long a `settle-outage` expired keys early, for good](too-long-a-settled-outage.md)
+- [`PTTL` was about 110 ms short just after a site restarted](ttl-is-short-after-a-restart.md)
