@@ -77,7 +77,11 @@ def scan(site, name, count):
 
 
 def await_scans(site):
-    wait_until(lambda: all([scan(site, name, 1) for name in set(owners(site))]), "the moves' end")
+    def all_owners_scan():
+        names = set(owners(site))
+        return names <= set(site.running) and all([scan(site, name, 1) for name in names])
+
+    wait_until(all_owners_scan, "the moves' end")
 
 
 def bring_back(site, process):
