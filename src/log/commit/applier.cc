@@ -246,12 +246,14 @@ Task<> Applier::Settle() {
   co_await InEngine(FirstOf(engine_->Settle(), UntilSettlingMayNeverEnd()));
 }
 
+// A compaction that cannot read a table tries for ever.
 Task<> Applier::UntilSettlingMayNeverEnd() const {
   const Instant give_up = Now() + kLongestSettle;
   const Position last_change = entries_.last_change();
   do {
     co_await Sleep(kSettleLook);
-  } while (entries_.last_change() == last_change && HasRoom(context_.cluster) && Now() < give_up);
+  } while (entries_.last_change() == last_change && HasRoom(context_.cluster) &&
+           context_.repair().UnreadableExtents().empty() && Now() < give_up);
 }
 
 Task<> Applier::Reclaim() {
