@@ -1,6 +1,7 @@
 # The claims that no fix exists, challenged
 
 A model took each claim once, and looked for anything that differs between the harmful case and a harmless one. Where nothing differs, any rule must treat both alike.
+[A later review](proofs-0.4.1.md) found most of these too wide, and several have since been fixed or narrowed.
 The first three rows were changed and tested. The rest is reasoning, and [the known issues](../docs/reference/known-issues.md) say what to do about each.
 
 | Claim | What was looked for | Result |

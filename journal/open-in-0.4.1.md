@@ -17,6 +17,7 @@ This is the state after the second batch of fixes. Models made every find and re
 - [A standby that is catching up on lost entries is read too early](bugs/source-forgets-a-watermark-when-its-log-moves.md).
 - Keys can still expire early: by [`settle-outage --outage` beside a peer that knows better](proofs-0.4.1.md), by 100 ms for an outage from before `upgrade finalize`, and for 30 s after several small steps of the clocks.
 - Keys are [late after promotions](bugs/promotions-make-keys-late.md), and [after slow clocks](bugs/clocks-behind-in-an-unwatched-outage.md) until a peer answers. The guarantee's words are weaker for the second.
+- A note of [damage](bugs/damage-is-forgotten-when-its-log-moves.md) can be a second late, so a crash can still forget it.
 - [Scans](bugs/second-scan-on-a-connection-misses-a-move.md) still miss some moves. In one run four scans missed keys, which is not traced.
 - [A review of the arguments that no fix exists](proofs-0.4.1.md) found most of them wrong or too wide. Each of those has a fix left to try.
 
@@ -31,6 +32,8 @@ This is the state after the second batch of fixes. Models made every find and re
 - A primary's takeover gives a standby that is just opening up to 8 s, where the guarantee said one.
 - Writes can get `OOM` for ten minutes if a node dies beside a disk that history has filled. Branches are dropped before the mirror would stall.
 - After `peer pause`, `promote --dry-run` failed on a standby below full width. That has not been run again.
+- A reseed's old copy stays if a switchover follows at once.
+- With a lone etcd member and 200 logs, `recover` took 16.0 s against 11.5 s on 0.4.0, in one run on a loaded machine. With 300 it had not ended after 70 s.
 - Before `upgrade finalize`, a dead filtered peer delays all keys of a log that has moved.
 
 ## Not attempted
@@ -65,6 +68,7 @@ The checked record ran before this batch. No node of 0.4.0 has read the even ter
 - The reseed's old copy, and the trimmer's new condition, are in no Spin model.
 - No test of the project upgrades node by node from level 2. Testers did so with the real 0.4.0.
 - [Some tests are weaker](test-changes.md) than their first versions.
+- By reading, `test_ioredis_overdraws_no_account_whose_watch_it_has_left_behind[kill]` can fail rarely, since the watch's copy is not awaited. That would be a real overdraft.
 - The simulator's stories now excuse watermarks only for the site that goes back. Its crowd of operators still excuses all. Seeds still miss four planted bugs.
 
 ## Costs

@@ -861,7 +861,7 @@ Rolling upgrades now go from level 1 to level 3, both as processes and in the si
 
 ### After that review
 
-No other model has checked these changes.
+The next review checked these changes.
 
 - The empty listing of `manifests` is tried again. The prune now succeeds by the index, so the test requires that the backup verifies and keeps its latest time.
 - A real server again loads a group that has read more than its stream added.
@@ -869,3 +869,56 @@ No other model has checked these changes.
 - `test_example.py` and `test_following.py` promote a paused peer, which now takes `--force`.
 - The tests of a promoted receiver's `rejoin` became one expected failure, when that fix was undone.
 - The two tests of imports, the follower's lost manifest and the failed pause are not restored.
+
+## The review up to 8e86b810
+
+A model that wrote none of the changes read every diff of an existing test, fixture, checker, harness and model from ff1feba2 to 8e86b810. That includes the list under "After that review".
+It built and ran nothing, so each risk of a chance failure comes from reading. No person has reviewed this.
+
+| Change | Verdict | What would restore or mend it |
+| --- | --- | --- |
+| `Restores.LeaveNoPartOfALargeKeyWithoutItsDeadline` reads through the mark of an unfinished key. | **Weaker.** The mark is a deadline in the year 9999, so "has a deadline" always holds. The old test guarded against a key that never expires, and a killed restore now leaves one, which gives errors. | Also run the old body with `plan.ceiling = FormatLevel{2}`. At level 3, kill the restore, pass the true deadline and expect nil. That is an expected failure today. |
+| `OpenBug.AReseedLeavesNoSecondCopy...` became `Reseed.KeepsTheOldCopy...`. | **Weaker.** The old test wanted the standby's log to keep its entries. The new one reads one key from a branch. The old copy cannot be promoted, and no test shows that. | Keep `open_reseed_test.cc` of 806fccfd beside the new test. |
+| `OpenBug.TheSecondOfTwoScans...` became two tests in `begun_scans_test.cc`. | **Weaker.** Both new tests scan the other node first. The old one did not, so it showed a scan from an outdated slot map. That bug is still open, and now has no test. | Put the old test back, under a name for that case. |
+| `Scrub.DamageThatWasFoundIsMended...` waits 200 ms before each crash. | **Weaker in its timing.** The wait gives the note time to commit. The second move and the check of the notes are stricter. | Also run the old steps: one crash with no wait, then the end of the interception, then the boot. |
+| `DatedDeadline.IsNotEarlyAfterASmallStep...` waited 2 s, not 45 s. | It was weaker, since it ended before the date may follow the clocks. | Restored in 8e86b810, with both waits. It is now stricter. |
+| `Gap.IsMeasuredByAPausedPeer...` never resumed the peer. | It was weaker in that step. | Restored in 8e86b810. It is now stricter. |
+| `Stamps.BelowTheirLevelArePlainTimes...` follows a new rule, and tries one date after one outage. | **Weaker.** It had five dates around two outages. Idle times now leave out outages below level 3, and no expected failure shows that. | Keep the five dates, and expect each one back. Run `CallTest.AnIdleTimeCountsAMeasuredOutage` at level 2 as an expected failure. |
+| `CoveredWrites.AChainThatWentOnFromAFilteredCopy...` adds a run, and 2 s before the promotion. | **Weaker in its timing and load.** A promotion straight after the only run and one change is no longer tried. The assertions are stricter. | Also run the old steps, and expect the refusal. |
+| `LongStringsAndFieldsCount...` uses a transaction, not a script (806fccfd). No list had this change. | **Weaker.** The script could time out first, so the old test was unsteady. But no test now looks for this limit's error from a script. | Keep the script too, with a long `options.script_timeout`. |
+| The tests of a promoted receiver's `rejoin` became one expected failure. | **Weaker.** The simulated test also lost `crowd.Finish()`, and a chain's `rejoin` has no test. The mark accepts any `RuntimeError`, even a timeout in the set-up. | Keep the simulated `rejoin` as an expected failure in both topologies. In the process test, expect only that refusal. |
+| `PruningBackups.NoFailedEmptyOrPartialListing...` hides `manifests` again. | As strict for that fault. **A failed listing of `index` is still not tried,** though `prune` lists it. | Add `kIndexFolder` to the loop of folders. |
+| Two tests of imports, the follower's lost manifest and the failed pause. | **Still weaker.** No commit has restored them. | As the review up to ff1feba2 says. |
+| `test_an_emptied_member_that_is_called_new...` became the case `called-new`. | The old test could never pass, and the new one is as strict about the flag. The old steps had two empty members, and the new ones have one. | |
+| `test_a_member_that_missed_anothers_whole_life...` holds etcd's start back. | As strict. It is now skipped beside a bundled etcd. | |
+| `BootWithClocksBehind.ExpiresNothingEarlyAtARightBoot...` expects an error, and then the value. | As strict about early expiry. The old answer would serve a key late if the peer were right. The error is a cost of [the fix](bugs/clocks-behind-in-an-unwatched-outage.md). | |
+| `test_only_harbor_restores_a_dump...` demands a refusal, not a read. | As strict about the crash. No encoding suits both kinds of server. It adds the second size, a control and Harbor's own restore. | |
+| `Confirmation.NoneIsShownOnceTheLossIsAccepted` drops the first notice. | As strict. It still asserts that there is a watermark just before the loss is accepted. | |
+| `DamagedRevision` names its damaged member twice, and damages every copy of the record. | As strict. That store must believe the member, as it did before. | |
+| `Passwords.TheDigestOfALongOneIsWrong` | Stricter. It tries both sides of 64 bytes, and an old hash keeps an expected failure. | |
+| `SetScanTest.*` replace `OpenBugOfSets.AScanThatChangesNodesTwice...`. | Stricter. Every page comes from another node, and the members are counted. What is left has an expected failure. | |
+| `KeepingHistory.ATimeWhoseEntriesWereGivenUpIsRefused` | Stricter. It wants the mark at both levels, and at the right position. | |
+| The monitor excuses only the site that goes back. | Stricter. It had excused every site. A test with a `Crowd` still does. | |
+| The tests of idle times, many switchovers, forgotten gaps and a lone member's revision must now pass. | Stricter, with the same faults and timing. | |
+| A real server loads a group that has read more than was added. | As strict. It expects the lowered count. | |
+| `AWaiterKeepsNothingOfTheRequestsBeforeIt` has a bound of 200 KB. | As strict again. One kept request fails it. | |
+| `test_example.py` and `test_following.py` force a promotion. | As strict. Both peers are paused, and every later check is the same. | |
+| `sites.pml` lost the step in which `rejoin` gave the primary a new reign. | As strict. The program lost that step too. | |
+| `tests/formats/0.4.1.txt` lost `follows_loss`. | As strict. No release wrote that field. | |
+| The fleet ends its bench and watchers after an early signal. `Reseed.KeepsTheOldCopy...` also loses etcd. | As strict, and stricter. | |
+| New: `test_a_branchs_outage_is_settled_by_its_name` | It could fail on a slow machine, since its wait for the branch ended at the first error. | Mended by 8e86b810. |
+| New: the two scans in `test_moves_under_clients.py` | **May fail on a slow machine.** `await_scans` raises `KeyError` for a log with no owner, and `ConnectionRefusedError` if the stopped node is still named. | Let `scan` return `None` in both cases while it is used to wait. |
+| New: `test_ioredis_overdraws_no_account...[kill]` | **May fail on a slow machine, rarely.** Nothing waits for the watch's copy to leave before the kill, or for the new owner to hear of it before the debit. [Both races are open](bugs/library-sends-a-watched-transaction-elsewhere.md). | Such a failure is a real overdraft, so close the races in the server. |
+| New: `test_an_import_that_halts_in_its_pause...[stopped]` | **May fail on a slow machine, rarely.** Its second cutover must fit in 8 s. The shared `CUTOVER` allows 60 s. | After the reopening, accept either a cutover or a refusal that leaves the source open. |
+| New: four expected failures in `test_import_succession.py`, `test_import_sources.py` and `test_expiry_after_boot.py` | Their marks have no `raises`, so a broken set-up counts as the known bug. | Name the exception. |
+| New: `test_a_follower_stores_nothing_while_its_folder_is_away` | It checks the message, but never that nothing was stored. | After the message, wait for some rounds and list the folder. |
+
+### Since that review
+
+No other model has checked these changes.
+
+- Restored: the tests of large restored keys, the reseed, the filtered chain, the listing of `index`, the dated deadline, the paused peer, the outdated slot map and the follower's folder. Three expected failures of imports name their exception.
+- Made steady: the waits in the tests of scans and of a branch's outage, and the import that halts in its pause.
+- Still weaker: the scrub's 200 ms, the five dates of `Stamps.BelowTheirLevel...`, the script's limit on long strings, two tests of imports, the follower's lost manifest, and the failed pause.
+- A site now changes its own settings, to note its reign's age, and that ends its logs' grants. So the fixture of commits through streams first waits 5 s if there are two sites. And two `LostEnd` tests, which put a whole standby back, tell the watch of grants to forget what it had promised.
+- The tests that came with the ages of reigns, and the tests of stamps that they replace, landed after the review.

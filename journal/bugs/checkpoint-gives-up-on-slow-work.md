@@ -12,4 +12,4 @@
 
 **Cost** On a standby with a closed log, `checkpoint` waits 15 s instead of 3.
 
-**Attacked** A model found that the command then waited 30 minutes for a compaction that could not read a table. Any unreadable extent now ends the wait. `LostExtent.EndsTheWaitOfACheckpointForCompactions` shows that.
+**Attacked** A model found that the command then waited 30 minutes for a compaction that could not read a table. Any unreadable extent now ends the wait. `test_checkpoint.py` shows that.

@@ -36,18 +36,6 @@ TEST(LostExtent, ATableIsBuiltAgainFromTheLog) {
   scenario.Finish();
 }
 
-TEST(LostExtent, EndsTheWaitOfACheckpointForCompactions) {
-  Scenario scenario(ShortExtents(4 * kKiB));
-  Site& site = scenario.primary();
-  scenario.Write(100);
-  scenario.Checkpoint(site);
-  Lose(site, AnyTable(StateOf(scenario, site)));
-  site.time_to_settle = 1h;
-  const Instant began = Now();
-  std::ignore = scenario.Attempt(site.CallOwner(kLog, CheckpointLog{kLog}));
-  EXPECT_LT(Now() - began, 30s);
-}
-
 TEST(LostExtent, EntriesThatTheTablesHoldAreTrimmed) {
   Scenario scenario(ShortExtents(4 * kKiB));
   Site& site = scenario.primary();
