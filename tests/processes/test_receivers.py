@@ -85,7 +85,8 @@ def test_a_peer_that_answers_at_another_peers_address_is_not_taken_for_it(
 def test_a_peer_with_a_filter_in_the_clusters_file_only_receives(sites):
     east, audit = sites
     with east.config.open("a") as file:
-        file.write('[[peers]]\nname = "audit"\naddresses = ["audit.invalid:1"]\nprefixes = ["pay:"]\n')
+        file.write('[[peers]]\nname = "audit"\naddresses = ["audit.invalid:1"]\n'
+                   'prefixes = ["pay:"]\n')
     assert "only to receive" in trust(east, audit)
 
 
