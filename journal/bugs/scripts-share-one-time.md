@@ -16,4 +16,5 @@
 
 A model then found equal and falling times in a batch that lasted over 250 ms, whose old date passed for clocks that had been set back. Only the node's date at a request's arrival now decides that: `ShownTime.GoesBackWithTheClocksButNotForAnOldBatch`.
 
-**Open** A `TIME` that is pipelined behind a script is answered first, so it is the earlier of the two. A model saw that in 100 of 100 tries, and in 3 on 0.4.0. It has no test.
+A `TIME` that was pipelined behind a script ran as soon as it was parsed, so it was the earlier of the two. A model saw that in 100 of 100 tries, and in 3 on 0.4.0. The same held inside `MULTI`.
+It now waits for the connection's earlier commands, and keeps its place in a transaction: `ScriptsTest.ATimeThatIsSentWithOneKeepsItsPlace`, which failed before. The commands behind such a `TIME` wait with it, for about one commit.

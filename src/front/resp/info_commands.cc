@@ -89,11 +89,33 @@ void ConfigGet(Client& client, Args args, Reply& reply) {
   }
 }
 
-void Time(Client& client, Args /*args*/, Reply& reply) {
-  ShownTime& time = client.node.jobs->scripts.shown_time();
-  const WallMs date_ms = client.node.router.Date();
+int64_t NextTimeUs(Node& node) {
+  ShownTime& time = node.jobs->scripts.shown_time();
+  const WallMs date_ms = node.router.Date();
   time.NotePresent(date_ms);
-  ReplyTime(time.NextUs(date_ms), reply);
+  return time.NextUs(date_ms);
+}
+
+void Time(Client& client, Args /*args*/, Reply& reply) {
+  ReplyTime(NextTimeUs(client.node), reply);
+}
+
+Task<> TimeAfterOthers(Client& client, Args args, Reply& reply) {
+  co_return Time(client, args, reply);
+}
+
+void TimeInLog(const Call& call) {
+  ReplyTime(call.scripts.shown_time().NextUs(call.data.time().Date()), call.reply);
+}
+
+// The earlier commands may show a time too, so it must not run before them.
+const Command& ChooseTime(Client& client, Args args) {
+  static const Command kInLog{.name = "time", .arity = 1, .on_keys = TimeInLog};
+  static const Command kAfterOthers{.name = "time", .arity = 1, .alone = TimeAfterOthers};
+  if (!client.multi) return client.pipeline.queues_idle() ? ResolveCommand(args) : kAfterOthers;
+  if (!client.multi->slot && !client.multi->has_script) return ResolveCommand(args);
+  NextTimeUs(client.node);  // The answer is no earlier than this, though a standby's log is.
+  return kInLog;
 }
 
 void ReplyRole(Client& client, Args /*args*/, Reply& reply) {
@@ -225,7 +247,7 @@ Commands InfoCommands() {
   using enum Access;
   return {
       AtOnce("info", "[section ...]", -1, kReadOnly, Info),
-      AtOnce("time", "", 1, kReadOnly, Time),
+      {.name = "time", .arity = 1, .at_once = Time, .choose = ChooseTime},
       {"role", "", 1, kReadOnly, {}, nullptr, ReplyRole, FindAndReplyRole},
       Group("config"),
       AtOnce("config|get", "pattern [pattern ...]", -3, kReadOnly, ConfigGet),

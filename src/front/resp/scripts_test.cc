@@ -68,6 +68,23 @@ TEST_F(ScriptsTest, TimeDoesNotGoBackAfterOne) {
   EXPECT_TRUE(std::ranges::is_sorted(times));
 }
 
+TEST_F(ScriptsTest, ATimeThatIsSentWithOneKeepsItsPlace) {
+  const std::string three = "TIME;EVAL \"return redis.call('TIME')\" 1 a;TIME";
+  for (const std::string& commands : {three, "MULTI;" + three + ";EXEC"}) {
+    std::istringstream replies(caller().Ask(commands));
+    std::vector<int64_t> times_us;
+    for (std::string word; replies >> word;) {
+      int64_t seconds = 0;
+      int64_t us = 0;
+      if (word == "*2" && replies >> word >> seconds >> word >> us) {
+        times_us.push_back(seconds * 1'000'000 + us);
+      }
+    }
+    ASSERT_EQ(times_us.size(), 3) << commands;
+    EXPECT_TRUE(std::ranges::is_sorted(times_us)) << commands;
+  }
+}
+
 TEST(ShownTime, GoesBackWithTheClocksButNotForAnOldBatch) {
   ShownTime time;
   time.NotePresent(9000);
