@@ -8,9 +8,11 @@
 
 **Fix** The salt of a password of over 64 bytes ends with a mark, and no shorter password matches such a hash. To 0.4.0 it is a salt like any other, so both releases check the same file.
 
-**Test** `Passwords.TheDigestOfALongOneIsWrong`, which was an expected failure.
+A hash that an earlier release made has no mark. We first argued that it must accept the sum, since those 32 bytes could be the password. A model that reviewed this pointed out that the manual asks for text, which a sum almost never is.
+So 32 bytes that are not text now match only a salt with a second mark. Text is UTF-8, or has at most four bytes that are not printable ASCII.
 
-**Cost** Such a salt has 96 random bits, and shows that the password is long.
+**Test** `Passwords.TheDigestOfALongOneIsWrong`, `...IsWrongForTheHashOfAnEarlierRelease` and `Passwords.OneThatLooksLikeADigestCanBeSet`. Each failed before.
 
-**What is left** A hash that an earlier release made keeps the flaw until the password is set again. It is the very hash that the 32 bytes of the sum would have as a password, and a password's file may hold such bytes.
-So a rule that refused the sum would lock that user out. `OpenBugOfPasswords.TheDigestOfALongOneMatchesTheHashOfAnEarlierRelease` is expected to fail.
+**Cost** A marked salt has 96 random bits, and shows the password's kind. An earlier password of exactly 32 bytes that is not text must be set again.
+
+**What is left** For about 2 earlier long passwords in 100 million, the sum is text. It then has the very hash of a password that the manual allows, so it must log in.

@@ -2,7 +2,6 @@
 
 #include "front/resp/authenticator.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <openssl/sha.h>
 
@@ -51,13 +50,20 @@ TEST(Passwords, TheDigestOfALongOneIsWrong) {
   }
 }
 
-TEST(OpenBugOfPasswords, TheDigestOfALongOneMatchesTheHashOfAnEarlierRelease) {
+TEST(Passwords, TheDigestOfALongOneIsWrongForTheHashOfAnEarlierRelease) {
   const Bytes password(80, 'p');
   const std::string hash =
       "pbkdf2-sha256:1:00000000000000000000000000000000:"
       "6d6c551af194f1058818975011815d3bb0920530e4e969ecdf813f59a3a1a444";
   ASSERT_TRUE(PasswordMatches(password, hash));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(PasswordMatches(DigestOf(password), hash)), "DigestOf");
+  EXPECT_FALSE(PasswordMatches(DigestOf(password), hash));
+}
+
+TEST(Passwords, OneThatLooksLikeADigestCanBeSet) {
+  const Bytes text(80, 'p');
+  const std::string hash = HashPassword(DigestOf(text));
+  EXPECT_TRUE(PasswordMatches(DigestOf(text), hash));
+  EXPECT_FALSE(PasswordMatches(text, hash));
 }
 
 TEST_F(AuthenticatorTest, AWrongPasswordThatIsTriedAgainWaitsForNoHash) {

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/hex.hpp>
+#include <boost/locale/utf.hpp>
 #include <regex>
 
 #include "core/base/error.h"
@@ -21,6 +22,8 @@ constexpr size_t kDigestBytes = 32;
 // salt.
 constexpr size_t kHmacKeyBytes = 64;
 constexpr BytesView kLongMark = "long";
+// Earlier releases marked no salt. So what looks like a digest matches only a salt with this mark.
+constexpr BytesView kRawMark = "raw!";
 
 struct StoredHash {
   int rounds;
@@ -36,6 +39,24 @@ Bytes Derive(std::string_view password, Bytes salt, int rounds) {
                                      rounds, EVP_sha256(), digest.size(), Unsigned(digest));
   HARBOR_CHECK(done == 1);
   return digest;
+}
+
+// Text is UTF-8, or has a few letters of another encoding. So do about 2 digests in 100 million.
+bool LooksLikeDigest(std::string_view password) {
+  namespace utf = boost::locale::utf;
+  constexpr int kMostForeignLetters = 4;
+  const auto is_foreign = [](uint8_t byte) { return byte < ' ' || byte > '~'; };
+  if (password.size() != kDigestBytes) return false;
+  if (std::ranges::count_if(password, is_foreign) <= kMostForeignLetters) return false;
+  for (auto next = password.begin(); next != password.end();) {
+    if (!utf::is_valid_codepoint(utf::utf_traits<char>::decode(next, password.end()))) return true;
+  }
+  return false;
+}
+
+BytesView MarkFor(std::string_view password) {
+  if (password.size() > kHmacKeyBytes) return kLongMark;
+  return LooksLikeDigest(password) ? kRawMark : "";
 }
 
 StoredHash Parse(std::string_view hash) {
@@ -58,8 +79,8 @@ const User* FindUser(const std::vector<User>& users, std::string_view name) {
 std::string HashPassword(std::string_view password) {
   Bytes salt(kSaltBytes, '\0');
   HARBOR_CHECK(RAND_bytes(Unsigned(salt), salt.size()) == 1);
-  if (password.size() > kHmacKeyBytes)
-    salt.replace(kSaltBytes - kLongMark.size(), kLongMark.size(), kLongMark);
+  const BytesView mark = MarkFor(password);
+  salt.replace(kSaltBytes - mark.size(), mark.size(), mark);
   return fmt::format("pbkdf2-sha256:{}:{}:{}", kRounds, boost::algorithm::hex_lower(salt),
                      boost::algorithm::hex_lower(Derive(password, salt, kRounds)));
 }
@@ -70,6 +91,7 @@ bool PasswordMatches(std::string_view password, std::string_view hash) {
   const StoredHash stored = Parse(hash);
   const Bytes digest = Derive(password, stored.salt, stored.rounds);
   if (stored.salt.ends_with(kLongMark) && password.size() <= kHmacKeyBytes) return false;
+  if (stored.salt.ends_with(kRawMark) != LooksLikeDigest(password)) return false;
   // HMAC pads its key with zeros, so those would give the same hash. No password has any.
   return CRYPTO_memcmp(digest.data(), stored.digest.data(), kDigestBytes) == 0 &&
          !password.ends_with('\0');
