@@ -9,9 +9,11 @@
 **Fix** Until its last part, the key's deadline marks it as unfinished, and commands that use it get an error. It can still be replaced or deleted. The mark is in the header, so it reaches heirs, standbys, history and backups.
 It is written from level 3 on, because a node of 0.4.0 would take it for a deadline.
 
-A model that tested this fix found that `replay` dropped the mark, and that one such key stopped every restore or export of that time. The mark is now one fixed deadline, which `replay` knows. A restore skips and lists the key, and an export names it.
-While `replay` repeats a whole lost restore, readers can still see its parts.
+A model that tested this fix found that `replay` dropped the mark, and that one such key stopped every restore or export of that time. A restore now skips and lists the key, and an export names it.
 
-**Test** `Replays.KeepAKeyHiddenThatALostRestoreHadOnlyBegun` and `Restores.ShowNoLargeKeyHalfDoneThoughTheyAreKilled`.
+That repair made the mark one fixed deadline, which `replay` knew. Another tester then found that a key whose restore was killed gave errors for ever, even after its own deadline.
+So the mark is now one bit beside the true deadline, and an export has it as a member of its own. `replay` therefore hides the parts of a whole lost restore too.
 
-**Cost** The key gives errors while it is restored, and after a kill until the command is run again, even past its own deadline. `HARBOR.LOG` shows a deadline in the year 9999 for its earlier parts.
+**Test** `Restores.ShowNoLargeKeyHalfDoneThoughTheyAreKilled`, `Replays.KeepAKeyHiddenThatALostRestoreHadOnlyBegun`, and `Restores.LeaveALargeKeyToExpireIfTheyAreKilled`, which failed before.
+
+**Cost** The key gives errors while it is restored. After a kill it does so until the command is run again, or the key expires or is replaced.

@@ -155,7 +155,7 @@ void PutBack(const HeldPart& held, FormatLevel level, Transaction& data) {
   if (part.type == KeyType::kString) return data.SetString(part.key, part.value, deadline);
   StorePart(data, part);
   const bool is_hidden = !part.last && level >= FormatLevel::kSafeguards;
-  const Deadline wanted = is_hidden ? kUnfinished : deadline;
+  const Deadline wanted = is_hidden ? AsUnfinished(deadline) : deadline;
   if (data.Get(part.key).deadline != wanted) data.SetExpiry(part.key, wanted);
 }
 

@@ -57,7 +57,7 @@ Task<KeyStates> StatesOf(Site& site, LogId log, std::span<const Bytes> keys) {
 
 std::optional<Step> StepFor(const KeyState& then, const KeyState& now, const LogTime& time) {
   const bool exists = now.digest.type != KeyType::kNone;
-  if (then == now || then.deadline == kUnfinished) return std::nullopt;
+  if (then == now || IsUnfinished(then.deadline)) return std::nullopt;
   if (time.Judge(then.deadline) == LogTime::Fate::kExpired) {
     return exists ? std::optional(Step::kExpire) : std::nullopt;
   }
@@ -71,7 +71,7 @@ Task<Steps> CompareSome(Work& work, LogId log, std::span<const Bytes> keys) {
                      : StatesOf(work.primary, log, keys);
   });
   for (size_t i = 0; i < keys.size(); ++i) {
-    if (read[0]->states[i].deadline == kUnfinished) work.restored.without_past.push_back(keys[i]);
+    if (IsUnfinished(read[0]->states[i].deadline)) work.restored.without_past.push_back(keys[i]);
   }
   LogTime time(read[1]->now_ms);
   time.gaps = read[1]->gaps;

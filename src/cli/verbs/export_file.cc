@@ -12,6 +12,7 @@
 
 #include "core/base/base64.h"
 #include "log/state/entry_json.h"
+#include "log/state/unfinished.h"
 
 namespace harbor {
 namespace {
@@ -227,7 +228,7 @@ void ExportFile::AddRow(LogId log, Applied end, const Effect& effect, bool certa
   Bytes effects;
   AppendEffect(effects, effect);
   const Position fork = forks_.contains(log) ? forks_.at(log).position : end.position;
-  const History terms = TermsFor(effect.deadline, terms_[log], fork, end.position);
+  const History terms = TermsFor(AsFinished(effect.deadline), terms_[log], fork, end.position);
   nlohmann::ordered_json line = LineOf(log, end.position, {end.time_ms, effects}, terms);
   line["row"] = true;
   if (certain && copies_.contains(log)) {

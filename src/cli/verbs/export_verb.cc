@@ -113,7 +113,7 @@ class ExportVerb : public Verb {
         co_await key_ended_.Wait();
       }
       for (const HeldPart& held : page) {
-        if (held.deadline == kUnfinished) {
+        if (IsUnfinished(held.deadline)) {
           Fail(Fault::kRefused, "the key {:?} was only partly restored at that time",
                held.part.key);
         }

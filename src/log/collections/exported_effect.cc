@@ -118,6 +118,7 @@ ExportedEffect ParseEffect(const Json& object) {
   if (traits->Has(KindTraits::kDeadline) && object.contains("expires_ms")) {
     effect.date_ms = std::min(IntegerIn(object, "expires_ms", 1, INT64_MAX), kLargest);
   }
+  if (object.value("unfinished", false)) effect.is_unfinished = true;
   return effect;
 }
 

@@ -24,10 +24,11 @@ struct ExportedEffect {
   WallMs date_ms = 0;  // Of the deadline, or when it was seen or delivered.
   // Not in an export. The date from which the key, as the whole write leaves it, is gone.
   WallMs ends_ms = 0;
+  Added<bool> is_unfinished;  // Of a header. See log/state/unfinished.h.
 
   bool IsHeader() const { return TraitsOf(kind).row == RowKind::kHash; }
   HARBOR_FIELDS(kind, key, name, consumer, place, id.ms, id.sequence, value, count, date_ms,
-                ends_ms);
+                ends_ms, is_unfinished);
 };
 using ExportedEffects = std::vector<ExportedEffect>;
 

@@ -165,7 +165,6 @@ class Reapplier {
     if (date_ms == 0) return {};
     const LogTime& time = data_.time();
     const Deadline deadline{std::max<WallMs>(date_ms + dating_.ahead_of_date_ms, 1), dating_.gaps};
-    if (deadline.at_ms == kUnfinished.at_ms) return kUnfinished;
     return time.Judge(deadline) == LogTime::Fate::kExpired ? time.At(time.now_ms) : deadline;
   }
 
@@ -237,7 +236,10 @@ class Reapplier {
                         std::min(stream.state().last_deleted, header.id));
       stream.Save();
     }
-    data_.SetExpiry(header.key, DeadlineOf(header.date_ms));
+    const Deadline deadline = DeadlineOf(header.date_ms);
+    const bool is_hidden =
+        header.is_unfinished.value_or(false) && data_.time().level >= FormatLevel::kSafeguards;
+    data_.SetExpiry(header.key, is_hidden ? AsUnfinished(deadline) : deadline);
   }
 
   Transaction& data_;

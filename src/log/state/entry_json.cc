@@ -5,6 +5,7 @@
 
 #include "core/base/base64.h"
 #include "log/state/shown_effect.h"
+#include "log/state/unfinished.h"
 
 namespace harbor {
 namespace {
@@ -52,6 +53,7 @@ void SetDetails(nlohmann::ordered_json& object, const Effect& effect, const LogT
   for (const EffectDetail& detail : DetailsOf(effect, dates)) {
     std::visit(DetailWriter{object, std::string(detail.name)}, detail.value);
   }
+  if (IsUnfinished(effect.deadline)) object["unfinished"] = true;
 }
 
 nlohmann::ordered_json EntryToJson(Position position, const Entry& entry, const LogTime& dates) {

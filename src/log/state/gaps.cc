@@ -4,6 +4,8 @@
 #include <ranges>
 #include <span>
 
+#include "log/state/unfinished.h"
+
 namespace harbor {
 namespace {
 
@@ -27,6 +29,7 @@ void CheckLength(int64_t total_ms) {
 }  // namespace
 
 Lapse Gaps::Since(uint32_t passed, int64_t ahead_of_date_ms, int64_t date_behind_ms) const {
+  passed &= ~kUnfinishedBit;
   if (passed >= count()) return {};
   Lapse lapse =
       RememberedSince(passed - std::min(passed, forgotten), ahead_of_date_ms, date_behind_ms);

@@ -3,6 +3,7 @@
 #include "core/base/error.h"
 #include "log/state/members.h"
 #include "log/state/stamps.h"
+#include "log/state/unfinished.h"
 
 namespace harbor {
 namespace {
@@ -75,7 +76,8 @@ Details DetailsOf(const Effect& effect, const LogTime& dates) {
     details.push_back(Count(is_hash ? "field_count" : "count", effect.field_count));
   }
   if (traits.Has(KindTraits::kDeadline)) {
-    const EffectDetail::Expiry expiry{dates.DateOf(effect.deadline), effect.deadline.never()};
+    const Deadline deadline = AsFinished(effect.deadline);
+    const EffectDetail::Expiry expiry{dates.DateOf(deadline), deadline.never()};
     details.push_back({"expires_ms", expiry});
   }
   return details;

@@ -10,7 +10,7 @@ thread_local int showings = 0;
 }  // namespace
 
 void RequireFinished(Deadline deadline) {
-  if (deadline != kUnfinished || showings > 0) return;
+  if (!IsUnfinished(deadline) || showings > 0) return;
   Fail(Fault::kUnavailable,
        "a key is only partly restored; let 'harbor restore' finish, or run it again");
 }

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "log/state/entry_json.h"
 #include "log/state/slot_note.h"
 #include "log/state/unfinished.h"
 #include "testkit/simulator/command.h"
@@ -323,15 +324,22 @@ TEST(Replays, MakeACollectionThatFollowedAStringOfATrimmedLog) {
 }
 
 TEST(Replays, KeepAKeyHiddenThatALostRestoreHadOnlyBegun) {
-  Aftermath after;
-  WallMs date_ms = 0;
-  after.Do(after.primary(), false,
-           [&](Transaction& data) { date_ms = data.time().DateOf(kUnfinished); });
-  ExportedEffect& header = after.Lose(Field("c") + "," + Header(1)).effects.back();
-  header.date_ms = date_ms;
-  const Bytes key = header.key;
-  EXPECT_EQ(after.Replay(), Fates{kApplied});
-  after.Do(after.primary(), false, [&](Transaction& data) { EXPECT_THROW(data.Get(key), Error); });
+  for (const bool expires : {false, true}) {
+    Aftermath after;
+    LogTime time;
+    after.Do(after.primary(), false, [&](Transaction& data) { time = data.time(); });
+    Effect header{EffectKind::kPutHash, "{b}h"};
+    header.field_count = 1;
+    header.deadline = AsUnfinished(expires ? time.After(5000) : Deadline());
+    nlohmann::ordered_json line{{"op", "set_hash"}};
+    SetDetails(line, header, time);
+    after.Lose(Field("c") + "," + line.dump());
+    EXPECT_EQ(after.Replay(), Fates{kApplied});
+    after.Do(after.primary(), false,
+             [&](Transaction& data) { EXPECT_THROW(data.Get("{b}h"), Error); });
+    after.RunFor(5s);
+    if (expires) EXPECT_EQ(after.Get("h"), "nil");
+  }
 }
 
 // A trimmed transaction may have deleted that key, which leaves no row.

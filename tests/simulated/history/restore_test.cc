@@ -192,7 +192,7 @@ TEST(Restores, LeaveNoPartOfALargeKeyWithoutItsDeadline) {
   ExpectNoPartWithoutADeadline(plan);
 }
 
-TEST(OpenBug, ALargeKeyWhoseRestoreWasKilledNeverExpires) {
+TEST(Restores, LeaveALargeKeyToExpireIfTheyAreKilled) {
   BadDeploy deploy;
   SpoilALargeKeyThatExpires(deploy, 1min);
   const auto read_type = [&] {
@@ -211,9 +211,13 @@ TEST(OpenBug, ALargeKeyWhoseRestoreWasKilledNeverExpires) {
     ASSERT_FALSE(command->ended());
   }
   command.reset();
-  deploy.RunFor(2min);
-  const bool has_expired = read_type() == KeyType::kNone;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_expired), "has_expired");
+  deploy.RunFor(30s);
+  EXPECT_FALSE(read_type());
+  deploy.RunFor(30s);
+  EXPECT_EQ(read_type(), KeyType::kNone);
+  deploy.RunFor(1min);
+  deploy.order.time = deploy.Mark();
+  EXPECT_EQ(deploy.Contents(deploy.dr()).count(kLarge), 0);
 }
 
 TEST(Restores, ShowNoLargeKeyHalfDoneThoughTheyAreKilled) {
