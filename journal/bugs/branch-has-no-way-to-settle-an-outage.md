@@ -11,4 +11,4 @@ An attacking model showed that this froze a wrong date, by which keys then expir
 
 **Test** `test_a_branchs_outage_is_settled_by_its_name`.
 
-**Left** It takes an operator even if a peer has measured the cluster's own outage. `status` does not name a branch's outage, so `test_status_names_a_branchs_outage` is an expected failure. Nothing was tried for that.
+**Left** It takes an operator even if a peer has measured the cluster's own outage. [`status` names it](status-hides-a-branchs-outage.md).

@@ -9,20 +9,28 @@ import pytest
 from harness import ClusterClient, ReplyError, wait_until
 
 OUTAGE_MS = 600_000
+TEN_HOURS_MS = 36_000_000
 
 
-def boot_later(site, skew_ms=OUTAGE_MS):
-    """Returns a client, once the site serves again with its clocks so far on."""
-    nodes = site.processes("node")
-    skew = site.dir / "skew"
-    skew.write_text(str(skew_ms))
-    for node in nodes:
+def power_off(site):
+    for node in site.processes("node"):
         site.kill(node["name"])
         (site.dir / node["data_dir"] / "clock").unlink(missing_ok=True)  # As after a boot.
-    for node in nodes:
+
+
+def power_on(site, skew_ms):
+    """Returns a client, once the site serves again with its clocks so far on."""
+    skew = site.dir / "skew"
+    skew.write_text(str(skew_ms))
+    for node in site.processes("node"):
         site.start(node, options=("--clock-skew-file", skew))
     site.wait_serving()
     return site.client()
+
+
+def boot_later(site, skew_ms=OUTAGE_MS):
+    power_off(site)
+    return power_on(site, skew_ms)
 
 
 def test_new_lives_end_on_time_and_only_older_deadlines_are_in_doubt(init_site):
@@ -117,6 +125,35 @@ def test_a_length_that_the_dates_deny_needs_force(init_site):
     assert client.call("GET", "lease") is None
 
 
+def test_a_length_that_the_machines_clocks_deny_needs_force(init_site):
+    site = init_site("east", "--role", "primary", "--nodes", 3, "--logs", 1).start_all()
+    site.client().call("SET", "lease", "held", "EX", 3600)
+    boot_later(site, TEN_HOURS_MS).call("SET", "later", 1)
+    (site.dir / "skew").write_text("0")
+    wait_until(lambda: all((node["clock_ahead_ms"] or 0) < -OUTAGE_MS
+                           for node in site.status()["nodes"]), "the corrected clocks")
+    assert "--force" in site.run("settle-outage", "--outage", "9h", "--yes", expect=1).stderr
+    site.run("settle-outage", "--outage", "0s", "--yes")
+    assert site.client().call("GET", "lease") == b"held"
+
+
+def test_a_length_that_a_peers_clocks_deny_needs_force(init_site):
+    shape = ("--code", "3x", "--nodes", 3, "--logs", 1)
+    west = init_site("west", "--role", "standby", *shape).start_all()
+    east = init_site("east", "--role", "primary", *shape).start_all()
+    east.run("peer", "add", "west", "--peer-config", west.config)
+    east.client().call("SET", "lease", "held", "EX", 3600)
+    east.wait_mirrored("west")
+    power_off(east)
+    boot_later(west, 0)
+    client = power_on(east, TEN_HOURS_MS)
+    wait_until(lambda: any(advice["topic"] == "peer-clock" for advice in east.status()["advice"]))
+    refusal = east.run("settle-outage", "--outage", "9h", "--yes", expect=1).stderr
+    assert "the earliest clocks, here or at a peer, show, so nothing was changed" in refusal
+    east.run("settle-outage", "--outage", "0s", "--yes")
+    assert client.call("GET", "lease") == b"held"
+
+
 def test_dates_that_went_back_for_one_log_settle_none(init_site):
     site = init_site("east", "--role", "primary", "--nodes", 3, "--logs", 2).start_all()
     writes = [("SET", key, 1) for key in "ab"]  # One in each log.
@@ -185,7 +222,6 @@ def test_a_branchs_outage_is_settled_by_its_name(init_site):
     site.run("settle-outage", "--branch", "later", "--outage", "10min", "--yes")
 
 
-@pytest.mark.xfail(strict=True, reason="status looks only at the cluster's own logs")
 def test_status_names_a_branchs_outage(init_site):
     site = init_site("east", "--role", "primary", "--nodes", 3, "--logs", 1).start_all()
     site.client().call("SET", "key", 1)
@@ -193,4 +229,10 @@ def test_status_names_a_branchs_outage(init_site):
     ClusterClient(addresses).call("SET", "own", 1)
     boot_later(site).call("SET", "key", 2)
     site.run("settle-outage", "--yes")
-    assert any(advice["topic"] == "outage" for advice in site.status()["advice"])
+
+    def advice():
+        return [str(advice) for advice in site.status()["advice"] if advice["topic"] == "outage"]
+
+    assert ["settle-outage --branch drill" in text for text in wait_until(advice)] == [True]
+    site.run("settle-outage", "--branch", "drill", "--yes")
+    assert not advice()

@@ -7,6 +7,7 @@
 #include "cli/verbs/verb.h"
 #include "front/config/units.h"
 #include "front/status/clock_advice.h"
+#include "front/status/reading.h"
 #include "front/status/words.h"
 #include "node/clock_keeper.h"
 #include "node/log_messages.h"
@@ -47,15 +48,42 @@ void RequireSameOutages(std::vector<LogStatus> logs) {
        fmt::join(groups, "\n  "));
 }
 
-// Nothing brings an expired key back, so a slip of the hand must not be enough to expire it.
-void RequireSupportOfDates(const std::vector<LogStatus>& logs, int64_t outage_ms) {
+std::vector<Member> LiveNodes(const Site& site) {
+  std::vector<Member> nodes;
+  for (const auto& [id, member] : site.view().members) {
+    if (member.Alive()) nodes.push_back(member);
+  }
+  return nodes;
+}
+
+// How far the site's date is ahead of most of its machines' clocks, or of another site's.
+Task<int64_t> DateAheadMs(Site& site) {
+  const std::vector<Member> nodes = LiveNodes(site);
+  std::vector<int64_t> machines_ms;
+  int64_t earliest_ms = 0;
+  for (auto& reading : co_await site.CallEach(nodes, GetNodeReading{})) {
+    if (!reading.ok()) continue;
+    if (reading->clock_ahead_ms) machines_ms.push_back(*reading->clock_ahead_ms);
+    earliest_ms = std::min(earliest_ms, reading->peer_ahead_ms.value_or(0));
+  }
+  if (machines_ms.empty()) Fail(Fault::kUnavailable, "no node tells its time; see `harbor status`");
+  std::ranges::sort(machines_ms);
+  earliest_ms = std::min(earliest_ms, machines_ms[(machines_ms.size() - 1) / 2]);
+  co_return ClocksAgree(earliest_ms, 0) ? 0 : -earliest_ms;
+}
+
+// Nothing brings an expired key back, so neither a slip of the hand nor one wrong clock must be
+// enough to expire it.
+void RequireSupportOfDates(Admin& admin, const std::vector<LogStatus>& logs, int64_t outage_ms) {
   const auto by_dates = [](const LogStatus& log) { return log.open_gaps.value().TotalByDatesMs(); };
-  const int64_t by_dates_ms = std::ranges::min(logs | std::views::transform(by_dates));
-  if (outage_ms <= by_dates_ms) return;
+  const int64_t ahead_ms = admin.Run(DateAheadMs(admin.site()));
+  const int64_t most_ms =
+      std::max<int64_t>(std::ranges::min(logs | std::views::transform(by_dates)) - ahead_ms, 0);
+  if (outage_ms <= most_ms) return;
   Fail(Fault::kRefused,
-       "that is longer than the {}s that the dates show, so nothing was changed; give no more "
-       "than that, or add --force if the clocks have fallen behind",
-       by_dates_ms / 1000);
+       "that is longer than the {}s that {} show, so nothing was changed; give no more than that, "
+       "or add --force if the clocks have fallen behind",
+       most_ms / 1000, ahead_ms == 0 ? "the dates" : "the earliest clocks, here or at a peer,");
 }
 
 // Logs learn of wrong clocks a moment apart, so one that doubts the dates speaks for all.
@@ -74,10 +102,7 @@ Task<> AwaitAgreedTime(Site& site) {
   };
   for (const Instant give_up = Now() + 5s; Now() < give_up; co_await Sleep(50ms)) {
     co_await site.Refresh();
-    std::vector<Member> nodes;
-    for (const auto& [id, member] : site.view().members) {
-      if (member.Alive()) nodes.push_back(member);
-    }
+    const std::vector<Member> nodes = LiveNodes(site);
     auto readings = co_await site.CallEach(nodes, ReadClock{});
     if (std::ranges::none_of(readings, is_unsure)) co_return;
   }
@@ -107,7 +132,7 @@ class SettleOutage : public Verb {
       return kExitSuccess;
     }
     if (outage_ms) RequireSameOutages(logs);
-    if (outage_ms && !force_) RequireSupportOfDates(logs, *outage_ms);
+    if (outage_ms && !force_) RequireSupportOfDates(admin, logs, *outage_ms);
     Describe(logs, outage_ms);
     if (!yes_) Fail(Fault::kInvalid, "nothing was changed; confirm that length with --yes");
     if (!outage_ms) RequireUsableDates(admin, logs);

@@ -12,20 +12,28 @@ std::string OffsetText(int64_t ahead_ms) {
   return fmt::format("{} {}", SpanText(std::abs(ahead_ms)), ahead_ms > 0 ? "ahead" : "behind");
 }
 
+std::string OutageText(const std::vector<OpenGaps>& logs) {
+  return fmt::format("{} {}. A key that may have expired in that time gives an error.",
+                     CountText(logs.size(), "log has", "logs have"),
+                     GapsText(std::ranges::max(logs, {}, &OpenGaps::by_date_ms)));
+}
+
 void AdviseOnGaps(const Report& report, std::list<Advice>& advice) {
-  size_t logs = 0;
-  OpenGaps longest;
+  std::vector<OpenGaps> own;
   for (const LogReport& log : report.logs) {
-    if (!log.open_gaps) continue;
-    if (logs++ == 0 || log.open_gaps->by_date_ms > longest.by_date_ms) longest = *log.open_gaps;
+    if (log.open_gaps) own.push_back(*log.open_gaps);
   }
-  if (logs == 0) return;
-  advice.push_back(
-      {Severity::kWarning, "outage",
-       fmt::format("{} {}. A key that may have expired in that time gives an error.",
-                   CountText(logs, "log has", "logs have"), GapsText(longest)),
-       "A peer that stayed up measures it when it answers. If none did, check that the clocks are "
-       "right, and run `harbor settle-outage`."});
+  if (!own.empty()) {
+    advice.push_back({Severity::kWarning, "outage", OutageText(own),
+                      "A peer that stayed up measures it when it answers. If none did, check that "
+                      "the clocks are right, and run `harbor settle-outage`."});
+  }
+  for (const auto& [name, logs] : report.branch_gaps) {
+    advice.push_back(
+        {Severity::kNote, "outage", fmt::format("In branch {}, {}", name, OutageText(logs)),
+         fmt::format("Check that the clocks are right, and run `harbor settle-outage --branch {}`.",
+                     name)});
+  }
 }
 
 }  // namespace

@@ -65,6 +65,17 @@ std::vector<Holding> WithOpenBranches(const Survey& survey, std::vector<Holding>
   return claims;
 }
 
+std::map<std::string, std::vector<OpenGaps>> GapsOfBranches(const Survey& survey) {
+  const Settings& settings = survey.view.settings;
+  std::map<std::string, std::vector<OpenGaps>> gaps;
+  for (const Holding& claim : FindClaims(survey, settings.branches.Logs(settings.logs))) {
+    if (claim.log == nullptr || !claim.log->open_gaps) continue;
+    const Branch& branch = *settings.branches.Numbered(BranchNumberOf(claim.log->id));
+    gaps[branch.name].push_back(*claim.log->open_gaps);
+  }
+  return gaps;
+}
+
 NodeState StateOf(const Survey& survey, NodeId id, const Member& member) {
   if (member.duty == Duty::kEvicted) return NodeState::kEvicted;
   if (survey.readings.contains(id)) return member.up ? NodeState::kUp : NodeState::kSuspect;
@@ -445,6 +456,7 @@ Report BuildReport(const Survey& survey) {
   report.repair = ReportRepair(survey, protected_logs, report.stripes.logs_unsurveyed == 0);
   std::ranges::transform(settings.branches.all, std::back_inserter(report.branches), &Branch::name);
   report.branches_lack_space = MustGiveWay(survey.view, GiveWay::kBranchGrowth);
+  report.branch_gaps = GapsOfBranches(survey);
   report.backup = ReportBackup(survey, std::span(claims).first(settings.logs));
   report.history = ReportHistory(survey, std::span(claims).first(settings.logs));
   report.storage = ReportStorage(report.nodes, claims);

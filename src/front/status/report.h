@@ -186,7 +186,8 @@ struct Report {
   std::optional<BackupReport> backup;  // If one was ever begun from this cluster.
   std::vector<std::string> branches;
   bool branches_lack_space = false;
-  std::vector<NodeReport> nodes;  // By name, with numbers in order.
+  std::map<std::string, std::vector<OpenGaps>> branch_gaps;  // Of each branch's logs that have any.
+  std::vector<NodeReport> nodes;                             // By name, with numbers in order.
   std::vector<LogReport> logs;
   std::vector<LogReport> streams;  // Of landing.
   std::vector<Advice> advice;      // Most urgent first.

@@ -286,20 +286,6 @@ int64_t LogClock::AgeMs(WallMs time_ms) const {
   return std::max(LikelyNow(), time_ms) - time_ms + LastTerm().gaps.MeasuredAfter(time_ms);
 }
 
-WallMs LogClock::TimeWithGaps() const {
-  const Gaps& gaps = LastTerm().gaps;
-  // A site may not have heard that a gap was settled as shorter than the dates make it.
-  const int64_t by_dates_ms =
-      gaps.remembered.empty() ? 0
-                              : gaps.remembered.front().ahead_of_date_ms - LastTerm().AheadOfDate();
-  // A new steady clock goes on by this site's own date, so a lead from before still gives a guess.
-  const std::vector<Lead>& leads = directory_.state().leads.known;
-  const auto lead = std::ranges::find(leads, LastTerm().spell(), &Lead::spell);
-  const bool has_old_lead = !KnowsTime() && lead != leads.end();
-  const WallMs now_ms = has_old_lead ? std::max(Now(), site().Steady() + lead->ms) : LikelyNow();
-  return now_ms + gaps.forgotten_ms + std::max(gaps.MeasuredAfter(0), by_dates_ms);
-}
-
 std::optional<int64_t> LogClock::StalenessMs() const {
   const WallMs end_ms = entries_.end().time_ms;
   const bool date_is_wrong =

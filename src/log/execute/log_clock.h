@@ -41,8 +41,6 @@ class LogClock {
   // The age of the last entry, unless nothing tells it.
   std::optional<int64_t> StalenessMs() const;
 
-  // The log's time with all of its gaps, on which standbys agree whatever their own clocks say.
-  WallMs TimeWithGaps() const;
   // False on a standby that has not heard the log's time since its site booted.
   bool KnowsTime() const;
 
