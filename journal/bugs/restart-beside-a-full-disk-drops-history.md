@@ -10,4 +10,4 @@
 
 **Test** `GivingWay.NeitherARestartNorADrainBesideAFullDiskCostsHistory`.
 
-**Cost** If a node dies beside a disk that history has filled, writes get `OOM` for ten minutes before history goes. Evicting the node or lowering `--keep` ends that.
+**Cost** If a node dies beside a disk that history has filled, writes got `OOM` for ten minutes before history went. That is [now 30 s](dead-node-beside-a-full-disk-stops-writes.md).

@@ -3,6 +3,23 @@
 #include "cluster/members/placement.h"
 
 namespace harbor {
+namespace {
+
+constexpr Duration kQuickRestart = 30s;
+constexpr Duration kLongestRestart = 10min;
+
+// As if the nodes were back that have been down for less than `absence`.
+RoomFacts RoomWithReturns(const View& view, Duration absence) {
+  View restarted = view;
+  for (auto& [id, member] : restarted.members) {
+    if (!member.up && WallNow() - member.since_ms >= absence / 1ms) continue;
+    member.up = true;
+    member.stopping = false;
+  }
+  return std::ranges::min(RoomOf(view), RoomOf(restarted), {}, WhatGivesWay);
+}
+
+}  // namespace
 
 RoomFacts RoomOf(const View& view) {
   RoomFacts facts{.is_full = !HasRoom(view)};
@@ -14,16 +31,14 @@ RoomFacts RoomOf(const View& view) {
 }
 
 RoomFacts LastingRoomOf(const View& view) {
-  constexpr Duration kLongestRestart = 10min;
   const RoomFacts now = RoomOf(view);
   if (WhatGivesWay(now) == GiveWay::kNothing) return now;
-  View restarted = view;
-  for (auto& [id, member] : restarted.members) {
-    if (!member.up && WallNow() - member.since_ms >= kLongestRestart / 1ms) continue;
-    member.up = true;
-    member.stopping = false;
+  RoomFacts lasting = RoomWithReturns(view, kLongestRestart);
+  // Writes are refused meanwhile, so room is given up a step at a time, until they are not.
+  if (now.is_full && RoomWithReturns(view, kQuickRestart).is_full) {
+    lasting.headroom = Headroom::kTight;
   }
-  return std::ranges::min(now, RoomOf(restarted), {}, WhatGivesWay);
+  return lasting;
 }
 
 GiveWay WhatGivesWay(const RoomFacts& facts) {

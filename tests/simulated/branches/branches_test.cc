@@ -574,6 +574,33 @@ TEST(GivingWay, NeitherARestartNorADrainBesideAFullDiskCostsHistory) {
   EXPECT_EQ(StateOf(drill, drill.dr()).past.segments.at(0).first, oldest);
 }
 
+TEST(GivingWay, HistoryGoesSoonIfANodeDiesBesideADiskThatItHasFilled) {
+  Plan plan = WithNoSpareNode();
+  ++plan.sites[1].nodes;
+  Drill drill(plan);
+  drill.dr().ChangeSettings(
+      [](Settings& settings) { settings.history = HistoryPolicy{24h / 1ms}; });
+  for (int i = 0; i < 200; ++i) {
+    drill.AwaitWatermark(*drill.Attempt(OverwriteNoise(drill, 0, i)));
+  }
+  drill.Checkpoint(drill.dr());
+  drill.RunFor(30s);
+  Nodes others = AllOf(drill.dr());
+  std::erase(others, &drill.Owner(drill.dr()));
+  sim::Drive& drive = others.front()->machine.drive();
+  for (drive.capacity = drive.UsedBytes() + plan.options.blocks.disk_reserve;
+       !drill.dr().view().Find(others.front()->id())->Full(); drill.RunFor(2s)) {
+    drive.capacity -= plan.options.blocks.disk_reserve / 8;
+  }
+  others.back()->machine.LosePower();
+  drill.RunFor(10s);
+  const Position last = drill.Write();
+  drill.RunFor(10s);
+  ASSERT_LT(drill.Watermark(), last);
+  drill.RunFor(40s);
+  EXPECT_GE(drill.Watermark(), last);
+}
+
 TEST(Branches, LostDataOfOneStopsNeitherTheMirrorNorTheDrop) {
   Drill drill;
   const LogId log = drill.Create();
