@@ -1,4 +1,4 @@
-# Large values take a node past a small `storage.memory` (open)
+# Large values took a node past a small `storage.memory` (partly open)
 
 **Found by** a model comparing the documents with each other.
 
@@ -20,7 +20,13 @@ So small nodes were made to flush one large value at a time. These are the highe
 
 The largest values still passed the limit, so that was not kept. An idle node has about 40 MiB, and one value by itself adds 125.
 
-**Why it stays open** A tighter gate cannot help where one value alone passes the limit. Refusing large values would break the promise that no request fails for memory, and a standby cannot refuse
-what its source took. A higher least setting would stop nodes that run well on small values. The stages would have to stream values. The documents now say what happens.
+**Fix** A tighter gate cannot help where one value alone passes the limit. So below 1 GiB the limits on a client's request follow the memory, and `SizeLimits` has them all. A value may take a 128th, and an entry a 64th.
+The parser drops a request that is too large as it arrives. What commands, transactions and scripts make is checked each time that the entry doubles, and at its end. Deletes always pass, and a reply's last value may have any size.
+The log and the sink keep the formats' limits, so stored data opens and a standby takes all that it is sent.
 
-**Test** `test_the_largest_value_stays_within_the_least_memory`, which is expected to fail.
+**Left** A standby with less memory than its primary still passes it, as does a node that reads or merges larger values from before. Only streaming every stage would mend those.
+A crowd of 48 writers of the largest values peaked at 443 MiB of 512 and 236 of 256, but at 151 of 128 and 115 of 64.
+
+**Cost** A node with under 1 GiB refuses values that 0.4.0 took. The manual no longer says that no request fails for memory.
+
+**Test** `test_the_largest_value_stays_within_the_least_memory` and `SizeLimitsTest.*`. `test_a_standby_with_less_memory_than_its_primary_stays_within_it` is expected to fail.

@@ -6,13 +6,13 @@ from pathlib import Path
 
 import pytest
 
-from harness import Connection
+from harness import Connection, ReplyError
 
 READERS = 64
 
 
 def test_many_clients_read_the_largest_values_from_tables_at_once(start_pair):
-    pair = start_pair(logs=1, link_mbit=0, link_rtt_ms=2, settings={"storage.memory": "64MiB"})
+    pair = start_pair(logs=1, link_mbit=0, link_rtt_ms=2, settings={"dr:storage.memory": "64MiB"})
     value = os.urandom(16 << 20)
     pair.client("primary").call("SET", "blob", value)
     pair.wait_mirrored()
@@ -98,14 +98,32 @@ def test_a_crowd_with_the_largest_values_stays_within_the_default_memory(start_p
     assert peak_mib(owner) < 1024
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/large-values-pass-a-small-memory.md")
 def test_the_largest_value_stays_within_the_least_memory(start_pair):
     pair = start_pair(logs=1, link_mbit=0, link_rtt_ms=2, settings={"storage.memory": "64MiB"})
     owner = pair.process(pair.status("primary")["logs"][0]["owner"])
+    largest = os.urandom(512 << 10)
     with Connection(owner["client"], timeout=120) as connection:
-        connection.call("SET", "blob", os.urandom(16 << 20))
-        connection.call("GET", "blob")
+        connection.call("SET", "blob", largest)
+        for too_large in [
+                ("SET", "blob", os.urandom(16 << 20)),
+                ("SETRANGE", "blob", 15 << 20, "v"),
+                ("RPUSH", "list", *[largest] * 60),
+                ("EVAL", "redis.call('SET', KEYS[1], string.rep('v', 2^24))", 1, "blob"),
+                ("EVAL", "for i = 1, 60 do redis.call('RPUSH', KEYS[1], ARGV[1]) end",
+                 1, "list", largest)]:
+            with pytest.raises(ReplyError, match="storage.memory"):
+                connection.call(*too_large)
+        assert connection.call("GET", "blob") == largest
+    assert peak_mib(owner) < 64
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/large-values-pass-a-small-memory.md")
+def test_a_standby_with_less_memory_than_its_primary_stays_within_it(start_pair):
+    pair = start_pair(logs=1, link_mbit=0, link_rtt_ms=2, settings={"dr:storage.memory": "64MiB"})
+    owner = pair.process(pair.status("dr")["logs"][0]["owner"])
+    pair.client("primary").call("SET", "blob", os.urandom(16 << 20))
+    pair.wait_mirrored()
     assert peak_mib(owner) < 64
 
 

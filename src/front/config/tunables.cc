@@ -68,7 +68,7 @@ void AddStorage(Rows& rows, Config& config) {
   BlockStoreOptions& blocks = config.core.blocks;
   rows.Table("storage");
   rows.Size("memory", config.memory_bytes, 64 * kMiB, 1024 * kGiB,
-            "A node slows down to keep below this. Large values can take it higher.");
+            "A node slows down to keep below this. With under 1GiB it takes smaller values.");
   rows.Size("flush_size", config.flush_bytes, 64 * kKiB, 4 * kGiB,
             "The most that a log gathers before it writes a table. A takeover replays as much.");
   rows.Count("compaction_threads", config.compaction_threads, 64,

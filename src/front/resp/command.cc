@@ -1,5 +1,6 @@
 #include "front/resp/command.h"
 
+#include <bit>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <unordered_map>
 
@@ -157,7 +158,7 @@ const Command& ResolveCommand(Args args) {
 void Call::Run(const Command& command) const {
   if (keepers != nullptr)
     command.ForEachKey(args, [this](BytesView key) { keepers->NoteKey(key); });
-  const size_t bytes_before = command.dictates ? data.effects().size() : 0;
+  const size_t bytes_before = command.writes() ? data.effects().size() : 0;
   const Reply::Mark start = reply.mark();
   try {
     command.on_keys(*this);
@@ -165,6 +166,10 @@ void Call::Run(const Command& command) const {
     // Behind half of a reply, the error would put the connection out of step.
     reply.ReturnTo(start);
     throw;
+  }
+  // A transaction or script is stopped as it grows. Its end is checked exactly.
+  if (command.writes() && std::bit_width(data.effects().size()) > std::bit_width(bytes_before)) {
+    limits.Check(data.effects());
   }
   if (command.dictates && data.effects().size() == bytes_before) {
     data.AddNote({EffectKind::kNoteWrite, args[command.keys.first]});

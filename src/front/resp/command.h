@@ -5,6 +5,7 @@
 
 #include "front/resp/arguments.h"
 #include "front/resp/reply.h"
+#include "front/resp/size_limits.h"
 #include "front/resp/users.h"
 #include "log/state/transaction.h"
 
@@ -34,6 +35,7 @@ struct Call {
   uint64_t* last_cursor = nullptr;
   // For a command that may block, unless it is in a transaction or a script.
   BlockingState* blocking = nullptr;
+  SizeLimits limits{};
 
   // Runs the command that `args` names.
   void Run(const Command& command) const;

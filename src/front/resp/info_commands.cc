@@ -75,7 +75,7 @@ void ConfigGet(Client& client, Args args, Reply& reply) {
       {"databases", "1"},
       {"maxmemory-policy", "noeviction"},
       {"maxclients", fmt::to_string(options.max_clients)},
-      {"proto-max-bulk-len", fmt::to_string(kMaxValueBytes)},
+      {"proto-max-bulk-len", fmt::to_string(options.sizes.value)},
       {"timeout", fmt::to_string(options.idle_timeout / 1s)},
   };
   std::erase_if(settings, [&](const auto& setting) {

@@ -4,14 +4,14 @@
 namespace harbor::resp {
 namespace {
 
-// An entry of the largest size, with room for the bookkeeping of many small commands.
-constexpr size_t kMaxMultiBytes = kMaxEntryBytes + 8 * kMiB;
 constexpr size_t kMaxWatchedBytes = 256 * kKiB;
 constexpr size_t kAlwaysWatchedBytes = 4 * kKiB;
 constexpr size_t kBytesPerWatch = 64;
 
-[[noreturn]] void RejectLargeMulti() {
-  Reject("ERR transaction exceeds the limit of 32 MiB for an entry");
+void RejectIfLarge(const Client& client, const RequestList& commands) {
+  const SizeLimits& limits = client.node.options.sizes;
+  if (commands.bytes() <= limits.request) return;
+  Reject("ERR transaction exceeds the limit of {}", limits.DescribeEntry());
 }
 
 class WatchJob final : public Job {
@@ -125,7 +125,7 @@ RequestList AnswerKeyless(Client& client, const RequestList& commands) {
     }
     const BytesView encoded[] = {text};
     answered.Add(nullptr, encoded, 0, request.protocol);
-    if (answered.bytes() > kMaxMultiBytes) RejectLargeMulti();
+    RejectIfLarge(client, answered);
   }
   return answered;
 }
@@ -212,7 +212,7 @@ void QueueInMulti(Client& client, const Command& command, Args args) {
   } else {
     Reject("ERR Command not allowed inside a transaction");
   }
-  if (client.multi->commands.bytes() > kMaxMultiBytes) RejectLargeMulti();
+  RejectIfLarge(client, client.multi->commands);
 }
 
 Commands MultiCommands() {

@@ -17,7 +17,7 @@ std::string EraOf(const Settings& settings) {
 Node::Node(LogRouter& logs, RespOptions resp_options)
     : router(logs),
       options(std::move(resp_options)),
-      jobs(new JobContext{options.max_reply_bytes, Budget(options.node_buffer_bytes),
+      jobs(new JobContext{options.max_reply_bytes, options.sizes, Budget(options.node_buffer_bytes),
                           Budget(options.confirming_buffer_bytes()), Cursors(Random()),
                           Scripts(options.script_timeout)}),
       authenticator(options.users) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/runtime/task.h"
+#include "front/resp/size_limits.h"
 #include "front/resp/users.h"
 
 namespace harbor {
@@ -37,6 +38,7 @@ struct RespOptions {
   size_t max_unread_bytes = 64 * kMiB;
   // The largest reply to one command or transaction.
   size_t max_reply_bytes = 64 * kMiB;
+  resp::SizeLimits sizes;
 
   // For the TLS handshake and AUTH together.
   Duration login_timeout = 10s;

@@ -4,14 +4,13 @@
 
 #include <charconv>
 #include <limits>
+#include <utility>
 
 namespace harbor::resp {
 namespace {
 
 constexpr int64_t kMaxNameBytes = 32;
 constexpr int64_t kMaxArgs = 1024 * 1024;
-// An entry of the largest size, with room for the framing of many small arguments.
-constexpr size_t kMaxRequestBytes = kMaxEntryBytes + 8 * kMiB;
 constexpr size_t kMaxInlineBytes = 64 * kKiB;
 constexpr size_t kMaxHeaderBytes = 32;
 // Past these a header is taken for garbage, as in Redis, and not for a request to skip.
@@ -92,10 +91,10 @@ size_t Parser::BulkToCome() const {
 
 size_t Parser::LikelyTextToCome() const {
   const size_t args_not_begun = args_left_ - (bulk_left_ ? 1 : 0);
-  const size_t sent = std::min(next_ - start_, kMaxRequestBytes);
+  const size_t sent = std::min(next_ - start_, limits_.request);
   // A little over the mean, since numbered keys grow.
   const size_t each = sent * 4 / 3 / places_.size();
-  return BulkToCome() + std::min(args_not_begun * each, kMaxRequestBytes - sent);
+  return BulkToCome() + std::min(args_not_begun * each, limits_.request - sent);
 }
 
 size_t Parser::awaited_bytes() const {
@@ -173,11 +172,13 @@ std::optional<Parser::Found> Parser::TakeBulkHeader(bool trusted) {
   if (!is_name && args_left_ + std::ssize(places_) > kMaxArgs) {
     return Drop("request exceeds the limit of 1048576 arguments");
   }
-  if (*size > int64_t{kMaxValueBytes}) {
-    return Drop("argument exceeds the limit of 16 MiB for a value, or 64 KiB for a key");
+  // A script or a dump may be longer than a value.
+  if (std::cmp_greater(*size, std::min(kMaxValueBytes, limits_.entry))) {
+    return Drop(fmt::format("argument exceeds the limit of {}, or 64 KiB for a key",
+                            limits_.DescribeValue()));
   }
-  if (next_ - start_ + *size > kMaxRequestBytes) {
-    return Drop("request exceeds the limit of 32 MiB for an entry");
+  if (next_ - start_ + *size > limits_.request) {
+    return Drop("request exceeds the limit of " + limits_.DescribeEntry());
   }
   places_.push_back({static_cast<uint32_t>(next_ - start_), static_cast<uint32_t>(*size)});
   return std::nullopt;

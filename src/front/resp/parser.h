@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "front/resp/arguments.h"
+#include "front/resp/size_limits.h"
 
 namespace harbor::resp {
 
@@ -17,6 +18,8 @@ class Parser {
     kTooLarge,  // See error(). The rest of this request is dropped as it arrives.
     kBroken,    // See error(). The stream cannot be followed any further.
   };
+
+  explicit Parser(SizeLimits limits = {}) : limits_(limits) {}
 
   void Feed(BytesView bytes);
   // Without `trusted`, only requests small enough for a login are legal.
@@ -66,6 +69,7 @@ class Parser {
   Found Drop(std::string_view why);
   Found Break(std::string_view why);
 
+  SizeLimits limits_;
   Bytes buffer_;
   size_t start_ = 0;     // Of the current request.
   size_t next_ = 0;      // The first byte not yet parsed.

@@ -105,6 +105,7 @@ void RequestJob::Answer(const RequestList::Request& request, Transaction& transa
 }
 
 void RequestJob::EndEntry(Transaction& transaction) {
+  context_->sizes.Check(transaction.effects());
   std::vector<size_t> changed;
   BytesView rest = plan_.notes_keys ? transaction.effects() : BytesView();
   while (const std::optional<Effect> effect = TakeEffect(rest)) {
@@ -150,6 +151,7 @@ void RequestJob::RunCommand(const RequestList& list, const RequestList::Request&
   try {
     Call call{transaction,       args,         reply, context_->cursors,
               context_->scripts, script_time_, used,  tally};
+    call.limits = context_->sizes;
     if (plan_.waiter) call.blocking = &blocking_;
     call.Run(*request.command);
   } catch (const Abort&) {
@@ -172,6 +174,12 @@ void RequestJob::Allow(size_t buffer_bytes) {
   if (buffer_bytes - reply_start_ > context_->max_reply_bytes) {
     Fail(Fault::kInvalid, "reply would exceed the limit of {} bytes; ask for less at a time",
          context_->max_reply_bytes);
+  }
+  if (answers_.text.size() - reply_start_ > context_->sizes.reply) {
+    Fail(Fault::kInvalid,
+         "reply would exceed the limit of {} bytes with this node's storage.memory; ask for less "
+         "at a time",
+         context_->sizes.reply);
   }
   const size_t paid = plan_.prepaid_bytes + borrowed_bytes_;
   if (plan_.prepaid_bytes >= context_->max_reply_bytes || buffer_bytes <= kFreeBytes + paid) return;

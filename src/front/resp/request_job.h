@@ -16,6 +16,7 @@ namespace harbor::resp {
 // The part of a node that jobs use, from any thread. It may outlive the server.
 struct JobContext {
   const size_t max_reply_bytes;
+  const SizeLimits sizes;
   Budget budget;
   Budget confirming_budget;
   Cursors cursors;

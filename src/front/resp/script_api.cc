@@ -91,8 +91,9 @@ void RunCommand(Run& run, Args args, Reply& reply) {
   if (const auto slot = SlotOfKeys(*command, args); slot && slot != run.slot) {
     Reject("ERR Script attempted to access a key outside the slot of its declared keys");
   }
-  Call{call.data,        args,           reply,        call.cursors,    call.scripts,
-       call.script_time, call.used_keys, call.keepers, &run.last_cursor}
+  Call{call.data,        args,           reply,        call.cursors,     call.scripts,
+       call.script_time, call.used_keys, call.keepers, &run.last_cursor, /*blocking=*/nullptr,
+       call.limits}
       .Run(*command);
   call.data.CheckEntry();
 }

@@ -138,6 +138,10 @@ void Scripts::Run(const Script& script, const Call& call, WriteCheck check_write
   // Beyond the free part, a script's memory is borrowed as room for its reply would be.
   const auto allow = [&](size_t bytes) {
     if (bytes <= kFreeBytes) return;
+    if (bytes > call.limits.reply) {
+      Fail(Fault::kInvalid,
+           "script exceeded the limit of memory (storage.memory), and changed nothing");
+    }
     try {
       call.reply.Reserve(bytes - kFreeBytes);
     } catch (const Error&) {

@@ -89,7 +89,7 @@ class Session {
   Node& node_;
   const std::function<void()> wake_;
   Budget::Account account_;
-  Parser parser_;
+  Parser parser_{node_.options.sizes};
   Pipeline pipeline_;
   Client client_;
   std::optional<Lone> lone_;

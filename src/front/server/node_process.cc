@@ -65,6 +65,7 @@ CoreOptions OptionsFor(const Config& config, const NodeConfig& node, ConnectionL
 RespOptions ClientOptionsFor(const Config& config, ConnectionLimits limits) {
   RespOptions options = config.clients;
   options.max_clients = limits.clients;
+  options.sizes = resp::SizeLimits::ForMemory(config.memory_bytes);
   options.node_buffer_bytes = std::min(options.node_buffer_bytes, config.memory_bytes / 4);
   // One connection may overdraw that, and its replies are held twice while their buffer grows.
   constexpr size_t kOtherBytes = 80 * kMiB;
