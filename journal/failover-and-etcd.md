@@ -74,5 +74,5 @@ These are of the three seconds after each fault. The causes are read from the st
 | --- | --- |
 | Checking only the changed keys | It would miss a change that the first member left out. |
 | Spreading a shunned node's logs over nodes that are not the lightest | In a restart at full size, a node that got 11 logs from one other had none before. Rebalancing would have given it 20 a second later, so each log would move twice. |
-| Counting a claim under an earlier plan against its heir's share | It was written, and took the last handoff out of that simulation. The third column above includes it. It missed the release. |
+| Counting a claim under an earlier plan against its heir's share | It was written, and took the last handoff out of that simulation. The third column above includes it. It missed that release, and [came with 0.4.1](bugs/log-moves-twice-when-nodes-die-together.md). |
 | Storing a log's former owner, so that the plan can ignore claims | It is a new stored field, and claims were not the cause. |

@@ -1,9 +1,13 @@
-# A log can move twice when nodes die together (open)
+# A log could move twice when nodes died together
 
 **Found by** a model that worked on failovers. Another [brought back its deleted test](../test-changes.md#a-models-review-up-to-f8a85fc1).
 
 **Showed** Two of 12 simulated nodes with ten logs each were killed, and etcd took 60 ms. One log changed owner a second time within four seconds. That costs time, and no data.
 
-**Cause** A claim that was begun under an earlier plan does not count against its heir's share. [A change that counts it](../failover-and-etcd.md#not-built) missed the release.
+**Cause** A claim that was begun under an earlier plan did not count against its heir's share. The second death changed the plan, and an heir won the logs of both plans. Balancing then took one away.
 
-**Test** `OpenBug.ALogMovesTwiceIfNodesDieTogetherAndEtcdIsSlow` is an expected failure.
+**Fix** For each claim under way that the plan now gives to another node, a node puts off one new claim. It plans again when that claim ends. Stand-ins step in as before.
+
+**Test** `ManyLogs.MoveOnlyOnceThoughNodesDieTogetherAndEtcdIsSlow`, which failed before.
+
+**Cost** Such a log is claimed one round trip to etcd later.

@@ -213,11 +213,18 @@ void LogHost::Reconcile(Scope& logs, bool balance) {
   const Instant now = Now();
   const int64_t slowdown = 1 + std::ssize(moves) / kClaimsInATurn;
   auto were_ownerless = std::exchange(ownerless_since_, {});
+  // Claims that were begun under an earlier plan count against this node's share until they end.
+  auto unplanned = std::ranges::count_if(moves, [&](const Move& move) {
+    return move.from == NodeId{} && move.to != self() && !IsLandingStream(move.log) &&
+           held_.contains(move.log) && !held_.at(move.log).context;
+  });
   for (const Move& move : moves) {
     if (move.from == NodeId{}) {
       if (!can_create && view().OwnerOf(move.log).node == NodeId{}) continue;
       const Instant since = were_ownerless.try_emplace(move.log, now).first->second;
       ownerless_since_[move.log] = since;
+      const bool is_new = move.to == self() && !held_.contains(move.log);
+      if (is_new && !IsLandingStream(move.log) && unplanned-- > 0) continue;
       // The heir may be cut off from etcd, and then it cannot even say so.
       const Duration waited = (now - since) / slowdown;
       if (move.to == self() || StandIns(fit, move).IsTurnOf(self(), waited)) adopt(move.log);

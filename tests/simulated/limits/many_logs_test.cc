@@ -1,6 +1,5 @@
 // Nodes with ten logs each, whose work is counted.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/members/landing_streams.h"
@@ -136,7 +135,7 @@ TEST(ManyLogs, ThatLoseAHolderLeaveEtcdToTheHeirsAndThenMoveTheirDirectories) {
   pair.Finish();
 }
 
-TEST(OpenBug, ALogMovesTwiceIfNodesDieTogetherAndEtcdIsSlow) {
+TEST(ManyLogs, MoveOnlyOnceThoughNodesDieTogetherAndEtcdIsSlow) {
   CountedPair pair(PairWith(10));
   pair.clients().Start(20ms);
   pair.RunFor(5s);
@@ -152,7 +151,7 @@ TEST(OpenBug, ALogMovesTwiceIfNodesDieTogetherAndEtcdIsSlow) {
   const auto handed_on = std::ranges::count_if(pair.logs(), [&](LogId log) {
     return Raw(after.OwnerOf(log).epoch) > Raw(before.OwnerOf(log).epoch) + 1;
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(handed_on, 0), "handed_on");
+  EXPECT_EQ(handed_on, 0);
   pair.clients().Stop();
   pair.Finish();
 }
