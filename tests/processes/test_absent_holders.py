@@ -1,8 +1,7 @@
 """`harbor recover` while the nodes with a log's newest directory are off."""
 
 import shutil
-
-import pytest
+from pathlib import Path
 
 from harness import wait_until
 from harness.rollback import answer_to, write_and_roll_back
@@ -35,10 +34,6 @@ def test_a_rolled_back_disk_gives_no_nil_while_the_other_holders_are_off(init_si
     assert answer_to(site, "GET", "key") == b"value"
 
 
-class Waits(Exception):
-    pass
-
-
 def recover_with_one_emptied(site, emptied, *killed):
     answer_to(site, "SET", "key", "value")
     (etcd,) = site.processes("etcd")
@@ -51,8 +46,6 @@ def recover_with_one_emptied(site, emptied, *killed):
     wait_until(lambda: "etcd does not know" in output.read_text(), "the emptied node to listen")
 
     recovered = recover(site)
-    if "cannot tell where they end" in recovered.stderr:
-        raise Waits
     assert recovered.returncode == 0, recovered.stderr
     assert answer_to(site, "GET", "key") == b"value"
 
@@ -72,17 +65,22 @@ def test_recover_needs_no_eviction_with_one_node_emptied_and_one_dead(init_site)
     recover_with_one_emptied(site, emptied)
 
 
-# Lenient, since on a busy machine the directory may move after the join.
-@pytest.mark.xfail(strict=False, raises=Waits,
-                   reason="with the newcomer, three nodes may have had a later directory")
+def directories_on(nodes):
+    return {(path.parent.name, path.name)
+            for node in nodes for path in Path(node["data_dir"]).glob("blocks/*/*.dir")}
+
+
 def test_recover_needs_no_eviction_if_a_third_node_had_joined_late(init_site):
     site = init_site("east", "--role", "primary", "--nodes", 5, "--logs", 1)
     *first, late = site.processes("node")
     for process in site.processes("etcd") + first:
         site.start(process)
     site.wait_serving()
+    wait_until(lambda: len({log for log, _ in directories_on(first)}) == 3, "its landing streams")
+    earlier = directories_on(first)
     site.start(late)
     site.wait_all_up()
+    wait_until(lambda: not earlier & directories_on(first), "directories that know the newcomer")
     owner = wait_until(lambda: site.status().get("logs", [{}])[0].get("owner"), "an owner")
     emptied, dead, *_ = sorted(first, key=lambda node: node["name"] != owner)
     recover_with_one_emptied(site, emptied, dead)

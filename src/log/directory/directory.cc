@@ -12,8 +12,29 @@ constexpr size_t kMaxStripeBytes = 1 * kMiB;
 constexpr uint64_t kSnapshotBytesPerEditByte = 4;
 // Longer than a takeover.
 constexpr Duration kHeirsGoFirst = 1s;
+// One node that starts outdates every log's roll call, so the logs take turns at renewing theirs.
+constexpr Duration kRollCallTurn = 25ms;
+constexpr Duration kShortestRoundOfTurns = 1s;
 
 Bytes NoEdits() { return Pack(std::vector<Edit>{}); }
+
+// With a larger k, m silent nodes can hide no directory in any case.
+bool NeedsRollCall(Code code) { return code.k <= code.m; }
+
+Duration RoundOfTurns(const Settings& settings) {
+  return std::max(kShortestRoundOfTurns, kRollCallTurn * settings.logs);
+}
+
+// Whether a new one would account for a node that this one cannot.
+bool IsOutdated(const RollCall& call, const View& view) {
+  if (!NeedsRollCall(view.settings.code)) return false;
+  const std::set<Incarnation> running(call.running.begin(), call.running.end());
+  return std::ranges::any_of(view.members, [&](const auto& one) {
+    const auto& [node, member] = one;
+    if (member.duty == Duty::kEvicted) return std::ranges::count(call.evicted, node) == 0;
+    return member.Alive() && !running.contains(member.incarnation);
+  });
+}
 
 }  // namespace
 
@@ -136,9 +157,8 @@ Task<> Directory::MoveOnceThereAreNodes(BytesView edits) {
 Task<> Directory::MoveToNewExtent(BytesView edits) {
   // Spares the packing while the caller waits for nodes.
   PlaceNearSelf(context_.cluster);
-  // With a larger k, m silent nodes can hide no directory in any case.
-  const Code code = context_.cluster.settings().code;
-  if (code.k <= code.m) state_->roll_call = RollCall::Of(context_.cluster.view());
+  const View& view = context_.cluster.view();
+  if (NeedsRollCall(view.settings.code)) state_->roll_call = RollCall::Of(view);
   // Only the caller changes the state, so it stands still.
   const Bytes snapshot = co_await Blocking([state = state_] { return PackSnapshot(*state); });
   while (true) {
@@ -184,8 +204,15 @@ bool Directory::LetsHeirsGoFirst(Instant last_sound) const {
 }
 
 Task<> Directory::WatchHolders() {
+  const View& view = context_.cluster.view();
+  Instant turn = Now() + kShortestRoundOfTurns +
+                 kRollCallTurn * Raw(context_.claim.log()) % RoundOfTurns(view.settings);
   for (Instant last_sound = Now();;) {
     co_await SleepUntil(NextTick(250ms));
+    if (Now() >= turn) {
+      turn = Now() + RoundOfTurns(view.settings);
+      if (IsOutdated(state().roll_call, view)) Abandon();
+    }
     const bool is_sound = writer_->Sound();
     if (is_sound) last_sound = Now();
     const uint64_t edit_bytes = writer_->extent().payload_bytes - snapshot_bytes_;

@@ -102,12 +102,15 @@ class AbsentHolders : public LostEtcdTest {
     scenario_->Finish();
   }
 
-  Position RecoverWithOneEmptiedAndOneDead(size_t nodes, bool a_bystander_restarts = false) {
+  void RestartABystander() { site_->Boot(*AllBut(DirectoryHolders()).front()); }
+
+  Position RecoverWithOneEmptiedAndOneDead(
+      size_t nodes, const std::function<void()>& beforehand = [] {}) {
     user_.reset();
     Start(QuietSite({1, 2}, nodes));
     const Position last = scenario_->Write(3);
     scenario_->RunFor(15s);
-    if (a_bystander_restarts) site_->Boot(*AllBut(DirectoryHolders()).front());
+    beforehand();
     Node& emptied = *LeaveTwoBehind().front();
     site_->etcd().Wipe();
     emptied.machine.drive().Wipe();
@@ -258,9 +261,26 @@ TEST_F(AbsentHolders, HoldUpNoRecoverWithOneEmptiedAndOneDead) {
   }
 }
 
+TEST_F(AbsentHolders, HoldUpNoRecoverForANodeThatRestartedOrJoinedEarlier) {
+  for (const bool joins : {false, true}) {
+    SCOPED_TRACE(joins);
+    const Position last = RecoverWithOneEmptiedAndOneDead(9, [&] {
+      if (joins) {
+        site_->AddNode();
+      } else {
+        RestartABystander();
+      }
+      scenario_->RunFor(5s);
+    });
+    ASSERT_NE(site_->Owner(kLog), nullptr) << scenario_->Describe();
+    EXPECT_GE(scenario_->ReadAll(*site_), last);
+    scenario_->Finish();
+  }
+}
+
 // Those three could have held a later directory.
 TEST_F(AbsentHolders, AreAwaitedAfterARecoverIfTwoOthersMayHaveGoneBack) {
-  RecoverWithOneEmptiedAndOneDead(9, /*a_bystander_restarts=*/true);
+  RecoverWithOneEmptiedAndOneDead(9, [this] { RestartABystander(); });
   ExpectClosed(kWaiting);
 }
 
