@@ -18,7 +18,19 @@ std::optional<Settings> SettingsIn(const Record& record) {
   return UnpackMeta<Settings>(record.value);
 }
 
-Task<bool> SeemsToHaveForgotten(MetaStore& meta, const EtcdMemory& memory) {
+Task<bool> DeniesAny(MetaStore& meta, std::vector<Record> replaced) {
+  Gather<bool> denials;
+  for (Record& record : replaced) {
+    denials.Add(0, meta.DeniesHavingHeld(std::move(record)));
+  }
+  while (auto denial = co_await denials.Next()) {
+    if (*denial->result) co_return true;
+  }
+  co_return false;
+}
+
+// Of the records that have been replaced, it looks up only the first `most_replaced`.
+Task<bool> SeemsToHaveForgotten(MetaStore& meta, const EtcdMemory& memory, size_t most_replaced) {
   MetaStore::Transaction read;
   std::ranges::transform(memory.records, std::back_inserter(read.get), &Record::key);
   read.get.push_back(SettingsKey());
@@ -27,21 +39,25 @@ Task<bool> SeemsToHaveForgotten(MetaStore& meta, const EtcdMemory& memory) {
   if (!settings) co_return false;
   if (!memory.IsOf(*settings)) co_return memory.IsLaterThan(*settings);
   if (present.revision < memory.through) co_return true;
-  Gather<bool> denials;
+  std::vector<Record> replaced;
   for (size_t i = 0; i < memory.records.size(); ++i) {
     const Record& was = memory.records[i];
     const Record& now = present.got[i];
     if (now.check == MetaStore::Check::kFailed) continue;
     if (now.revision > was.revision) {
-      denials.Add(i, meta.DeniesHavingHeld(was));
+      if (replaced.size() < most_replaced) replaced.push_back(was);
     } else if (now.revision < was.revision || now.value != was.value) {
       co_return true;
     }
   }
-  while (auto denial = co_await denials.Next()) {
-    if (*denial->result) co_return true;
-  }
-  co_return false;
+  co_return co_await DeniesAny(meta, std::move(replaced));
+}
+
+Task<bool> HasForgotten(MetaStore& meta, EtcdMemory memory, size_t most_replaced) {
+  if (!co_await SeemsToHaveForgotten(meta, memory, most_replaced)) co_return false;
+  // A member that has missed a change counts its revisions behind the others.
+  meta.SwitchMember();
+  co_return co_await SeemsToHaveForgotten(meta, memory, most_replaced);
 }
 
 // Oldest first.
@@ -59,18 +75,22 @@ void DropBorneOut(const View& view, std::vector<Record>& records) {
   });
 }
 
+bool IsReplacedIn(const View& view, const Record& record) {
+  return view.RevisionOf(record.key) > record.revision;
+}
+
 void DropMostReplaced(const View& view, std::vector<Record>& records) {
   KeepDistinct(records);
   std::vector<Record> kept;
   size_t replaced = 0;
   for (Record& record : records) {
-    const bool is_replaced = view.RevisionOf(record.key) > record.revision;
+    const bool is_replaced = IsReplacedIn(view, record);
     if (!is_replaced || ++replaced <= kMostReplacedRecords) kept.push_back(std::move(record));
   }
   records = std::move(kept);
 }
 
-// One memory with all that has to be looked up.
+// One memory with all that has to be looked up: the proxies, and then the oldest.
 EtcdMemory Unconfirmed(const View& view, PooledMemories pool, const EtcdMemory& own) {
   for (EtcdMemory& memory : pool.memories) {
     DropBorneOut(view, memory.records);
@@ -84,7 +104,7 @@ EtcdMemory Unconfirmed(const View& view, PooledMemories pool, const EtcdMemory& 
   DropMostReplaced(view, all.records);
   for (const EtcdMemory& proxy : pool.proxies) {
     if (!proxy.IsOf(view.settings)) continue;
-    std::ranges::copy(proxy.records, std::back_inserter(all.records));
+    all.records.insert(all.records.begin(), proxy.records.begin(), proxy.records.end());
   }
   return all;
 }
@@ -127,6 +147,10 @@ Task<> PooledMemories::Condense(MetaStore& meta) {
     DropBorneOut(present, memory.records);
     DropMostReplaced(present, memory.records);
     proxies.push_back({memory.cluster, memory.generation, 0, {present.newest()}});
+    const auto is_replaced = [&](const Record& one) { return IsReplacedIn(present, one); };
+    std::vector<Record> replaced;
+    std::ranges::copy_if(memory.records, std::back_inserter(replaced), is_replaced);
+    if (!co_await DeniesAny(meta, std::move(replaced))) std::erase_if(memory.records, is_replaced);
   }
 }
 
@@ -140,10 +164,7 @@ void AskForMemories(Network& network, const View& view, Duration timeout,
 }
 
 Task<bool> HasForgotten(MetaStore& meta, EtcdMemory memory) {
-  if (!co_await SeemsToHaveForgotten(meta, memory)) co_return false;
-  // A member that has missed a change counts its revisions behind the others.
-  meta.SwitchMember();
-  co_return co_await SeemsToHaveForgotten(meta, memory);
+  return HasForgotten(meta, std::move(memory), SIZE_MAX);
 }
 
 std::string RestoredKey(const Settings& settings) {
@@ -168,7 +189,11 @@ Task<std::optional<Record>> MarkIfForgotten(MetaStore& meta, const View& view,
                                             const PooledMemories& pool, const EtcdMemory& own) {
   const Settings settings = view.settings;
   if (IsMarkedAsRestored(view)) co_return view.records().at(RestoredKey(settings));
-  if (!co_await HasForgotten(meta, Unconfirmed(view, pool, own))) co_return std::nullopt;
+  // A view that lags, as while etcd is busy, does not show how many have been replaced.
+  const size_t most_replaced = pool.proxies.size() + kMostReplacedRecords;
+  if (!co_await HasForgotten(meta, Unconfirmed(view, pool, own), most_replaced)) {
+    co_return std::nullopt;
+  }
   co_return co_await MarkAsRestored(meta, settings);
 }
 

@@ -17,7 +17,11 @@ constexpr Duration kLongestRelay = 15s;
 constexpr Duration kLongestJoin = 30s;
 constexpr Duration kProbeInterval = 500ms;
 constexpr Duration kPassOverFor = 5s;
+// What the root gives up asking a busy etcd, every heir asks it. So the more they are, the longer
+// it waits.
 constexpr Duration kEtcdPatience = 2s;
+constexpr Duration kEtcdPatiencePerNode = 30ms;
+constexpr Duration kLongestEtcdPatience = kLongestJoin - kLongestRelay;
 // A round costs every node a call, so a larger cluster lets more heirs gather for each.
 constexpr Duration kBatchGapPerNode = 500us;
 constexpr Duration kLongestBatchGap = 1s;
@@ -135,9 +139,9 @@ Task<Tally> CensusTree::AskAbove(Questions questions) {
   }
   const std::vector<Seat> seats = SilentSeats({}, round.questions.patient);
   Tally tally = co_await Hear(round, seats);
-  // Without etcd they only take more bytes.
-  std::ignore =
-      co_await Try(FirstOf(tally.memories.Condense(cluster_.meta()), Pause(kEtcdPatience)));
+  const Duration patience = std::clamp<Duration>(kEtcdPatiencePerNode * std::ssize(seats),
+                                                 kEtcdPatience, kLongestEtcdPatience);
+  std::ignore = co_await Try(FirstOf(tally.memories.Condense(cluster_.meta()), Pause(patience)));
   co_return tally;
 }
 

@@ -244,5 +244,58 @@ TEST(CensusTree, CondensesMemoriesAndStillShowsARestore) {
   EXPECT_TRUE(is_marked());
 }
 
+// As while a large site starts: each node remembers another record, and all have been replaced.
+class ReplacedMemories : public testing::Test {
+ protected:
+  ReplacedMemories() {
+    const Settings settings = rig_.cluster.settings();
+    etcd().Apply({.put = {{SettingsKey(), PackMeta(settings)}}});
+    old_view_ = rig_.world.Run(ReadView(rig_.world.meta()));
+    for (StoreRig::Node* node : rig_.in_order) {
+      const std::string key = MemberKey(node->member.name);
+      etcd().Apply({.put = {{key, PackMeta(node->member)}}});
+      rig_.memories[node->member.id()] = {settings.id, 0, 0, {etcd().Get(key)}};
+      etcd().Apply({.put = {{key, PackMeta(node->member)}}});
+    }
+  }
+
+  sim::Etcd& etcd() { return rig_.world.etcd(); }
+  bool IsMarkedBy(const PooledMemories& pool) {
+    return rig_.world.Run(MarkIfForgotten(rig_.world.meta(), old_view_, pool)).has_value();
+  }
+  size_t CallsOfAnHeir(const PooledMemories& pool) {
+    const size_t before = etcd().counts().calls;
+    EXPECT_FALSE(IsMarkedBy(pool));
+    return etcd().counts().calls - before;
+  }
+  PooledMemories Uncondensed() {
+    PooledMemories pool;
+    for (const auto& [node, memory] : rig_.memories) {
+      pool.Add({{memory}});
+    }
+    return pool;
+  }
+  void RememberAnotherPast() {
+    Member other = rig_.in_order[0]->member;
+    ++other.duty_changes;
+    rig_.memories[other.id()].records.at(0).value = PackMeta(other);
+  }
+
+  CensusRig rig_{60, 4};
+  View old_view_;
+};
+
+TEST_F(ReplacedMemories, AreLookedUpByTheRootForAllHeirs) {
+  EXPECT_EQ(CallsOfAnHeir(rig_.Ask(*rig_.in_order[9]).memories), 1);
+  RememberAnotherPast();
+  EXPECT_TRUE(IsMarkedBy(rig_.Ask(*rig_.in_order[9]).memories));
+}
+
+TEST_F(ReplacedMemories, CostAnHeirFewReadsEvenIfItsViewIsOld) {
+  EXPECT_LT(CallsOfAnHeir(Uncondensed()), 30);
+  RememberAnotherPast();
+  EXPECT_TRUE(IsMarkedBy(Uncondensed()));
+}
+
 }  // namespace
 }  // namespace harbor
