@@ -15,4 +15,4 @@ Damage still passes if etcd has compacted both the true revision and the false o
 
 **Options** A counter inside the sealed value would need a new format, and etcd's conditions could not see it. Refusing a lone member would stop clusters that follow the manual.
 
-**Cost** Only with one member: a small read before each conditional write, and one after each answer that has new records. Neither waits for a disk. It was not timed.
+**Cost** Only with one member: a small read before each conditional write, and one after each answer that has new records. Neither waits for a disk. That [doubled etcd's work](lone-etcd-slows-recover.md), so most of the reads have gone again.

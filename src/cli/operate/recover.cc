@@ -116,38 +116,46 @@ void NoteReleases(std::vector<Member>& nodes, std::vector<Result<NodeIdentity>>&
   }
 }
 
-// Nothing if it is empty or damaged.
-Task<std::optional<Pointer>> ReadPointer(MetaStore& meta, LogId log) {
-  const auto record = (co_await meta.Commit({.get = {PointerKey(log)}})).got.at(0);
-  if (record.check == MetaStore::Check::kFailed || record.value.empty()) co_return std::nullopt;
-  co_return UnpackMeta<Pointer>(record.value);
+// Leaves out those that are empty or damaged.
+Task<std::map<LogId, Pointer>> ReadPointers(MetaStore& meta, std::span<const LogId> logs) {
+  std::map<LogId, Pointer> pointers;
+  while (!logs.empty()) {
+    const std::span<const LogId> some = logs.first(std::min(logs.size(), kLogsAtOnce));
+    logs = logs.subspan(some.size());
+    MetaStore::Transaction read;
+    std::ranges::transform(some, std::back_inserter(read.get), PointerKey);
+    const MetaStore::Outcome outcome = co_await meta.Commit(std::move(read));
+    for (size_t i = 0; i < some.size(); ++i) {
+      const MetaStore::Record& record = outcome.got.at(i);
+      if (record.check == MetaStore::Check::kFailed || record.value.empty()) continue;
+      pointers[some[i]] = UnpackMeta<Pointer>(record.value);
+    }
+  }
+  co_return pointers;
 }
 
 // Whether a running node or a takeover has found that etcd was restored from a backup.
 Task<bool> IsKnownToBeOld(Site& site, const View& view) {
   const std::vector<LogId> logs = AllLogs(view);
-  const auto read = [&](size_t i) { return ReadPointer(site.meta(), logs[i]); };
-  for (auto& read_one : co_await ForEach<std::optional<Pointer>>(logs.size(), kLogsAtOnce, read)) {
-    const std::optional<Pointer>& pointer = *read_one;
-    if (pointer && pointer->doubt && pointer->doubt->etcd_is_old) co_return true;
+  for (const auto& [log, pointer] : co_await ReadPointers(site.meta(), logs)) {
+    if (pointer.doubt && pointer.doubt->etcd_is_old) co_return true;
   }
   co_return co_await site.IsEtcdOld();
-}
-
-Task<FoundDirectory> FindLog(Site& site, const DirectorySearch& search, LogId log,
-                             const LogCopies& copies, bool ask_etcd) {
-  std::optional<Pointer> old;
-  if (ask_etcd) old = co_await ReadPointer(site.meta(), log);
-  // Branches take turns at their records.
-  if (old && !old->directory.holders.empty() && old->directory.id.log != log) old.reset();
-  co_return co_await FindDirectory(site.network(), search, copies, std::move(old));
 }
 
 Task<std::vector<Result<FoundDirectory>>> FindLogs(Site& site, const DirectorySearch& search,
                                                    const std::vector<LogId>& logs, bool ask_etcd) {
   const std::map<LogId, LogCopies> copies = co_await FenceAndList(site.network(), search, logs);
+  std::map<LogId, std::optional<Pointer>> old;
+  if (ask_etcd) {
+    for (auto& [log, pointer] : co_await ReadPointers(site.meta(), logs)) {
+      // Branches take turns at their records.
+      const Extent& directory = pointer.directory;
+      if (directory.holders.empty() || directory.id.log == log) old[log] = std::move(pointer);
+    }
+  }
   const auto find = [&](size_t i) {
-    return FindLog(site, search, logs[i], copies.at(logs[i]), ask_etcd);
+    return FindDirectory(site.network(), search, copies.at(logs[i]), old[logs[i]]);
   };
   co_return co_await ForEach<FoundDirectory>(logs.size(), kLogsAtOnce, find);
 }

@@ -2,7 +2,6 @@
 
 #include <numeric>
 
-#include "cluster/etcd/etcd_json.h"
 #include "cluster/members/record_check.h"
 #include "core/base/checksum.h"
 
@@ -34,6 +33,21 @@ Task<MetaStore::Revision> FindOldestKept(EtcdGateway& member, MetaStore::Revisio
   co_return kept;
 }
 
+Task<MetaStore::Outcome> Send(EtcdGateway& etcd, const MetaStore::Transaction& transaction,
+                              const etcd_json::ChangeCounts& counts) {
+  const auto kind = transaction.put.empty() ? kRead : EtcdGateway::Kind::kWrite;
+  const Bytes response =
+      co_await etcd.Post(kind, "/v3/kv/txn", etcd_json::TransactionRequest(transaction, counts));
+  co_return etcd_json::ParseOutcome(transaction, response);
+}
+
+bool ShowsOtherRevision(const std::vector<Record>& got, const std::vector<KeyAt>& expected) {
+  const auto differ = [](const Record& record, const KeyAt& one) {
+    return record.key == one.first && record.revision != one.second;
+  };
+  return std::ranges::find_first_of(got, expected, differ) != got.end();
+}
+
 }  // namespace
 
 Task<> EtcdIndexCheck::MarkDamaged(std::vector<Record>& stored, Revision at) {
@@ -55,11 +69,57 @@ Task<> EtcdIndexCheck::MarkDamaged(std::vector<Record>& stored, Revision at) {
   }
 }
 
-Task<> EtcdIndexCheck::RequireSound(std::vector<KeyAt> expected) {
-  std::erase_if(expected,
-                [&](const KeyAt& one) { return one.second == 0 || marked_.contains(one); });
-  const std::set<KeyAt> damaged = co_await FindFalse(std::move(expected), kPresent);
+Task<MetaStore::Outcome> EtcdIndexCheck::Commit(EtcdGateway& etcd,
+                                                MetaStore::Transaction transaction) {
+  const etcd_json::ChangeCounts counts = co_await CountChanges(transaction.expect);
+  MetaStore::Outcome outcome = co_await Send(etcd, transaction, counts);
+  if (!outcome.applied && !ShowsOtherRevision(outcome.got, transaction.expect)) {
+    // A revision may be false. Or a count is damaged, or of contents that etcd has lost.
+    for (const auto& [key, changes] : counts) {
+      heads_.erase(key);
+    }
+    const etcd_json::ChangeCounts present = co_await CountChanges(transaction.expect);
+    if (present != counts) outcome = co_await Send(etcd, transaction, present);
+  }
+  if (outcome.applied) NoteWritten(transaction, outcome.revision);
+  co_await MarkDamaged(outcome.got, outcome.revision);
+  co_return outcome;
+}
+
+std::optional<int64_t> EtcdIndexCheck::ChangesThrough(const KeyAt& record) const {
+  if (record.second == 0) return 0;
+  const auto head = heads_.find(record.first);
+  if (head == heads_.end() || head->second.revision != record.second) return std::nullopt;
+  return head->second.changes;
+}
+
+Task<etcd_json::ChangeCounts> EtcdIndexCheck::CountChanges(const std::vector<KeyAt>& expected) {
+  etcd_json::ChangeCounts counts;
+  std::vector<KeyAt> unknown;
+  const auto count = [&](const KeyAt& one) {
+    const std::optional<int64_t> changes = ChangesThrough(one);
+    if (changes) counts.emplace_back(one.first, *changes);
+    return changes.has_value();
+  };
+  for (const KeyAt& one : expected) {
+    if (one.second != 0 && !marked_.contains(one) && !count(one)) unknown.push_back(one);
+  }
+  const std::set<KeyAt> damaged = co_await FindFalse(unknown, kPresent);
   if (!damaged.empty()) throw Error(Fault::kUnreachable, DescribeDamage(damaged.begin()->first));
+  std::ranges::for_each(unknown, count);
+  std::ranges::sort(counts);
+  co_return counts;
+}
+
+void EtcdIndexCheck::NoteWritten(const MetaStore::Transaction& transaction, Revision revision) {
+  const std::map<std::string, Revision> expected(transaction.expect.begin(),
+                                                 transaction.expect.end());
+  for (const auto& [key, value] : transaction.put) {
+    sound_[key] = {revision, Crc32c(value)};
+    const auto was = expected.find(key);
+    const auto changes = was == expected.end() ? std::nullopt : ChangesThrough(*was);
+    if (changes) heads_[key] = {revision, *changes + 1};
+  }
 }
 
 Task<std::set<KeyAt>> EtcdIndexCheck::FindFalse(std::vector<KeyAt> claims, Revision at) {
@@ -95,7 +155,12 @@ Task<std::set<KeyAt>> EtcdIndexCheck::AskIndex(std::span<const KeyAt> claims, Re
           heads[kReadsPerClaim * i], heads[kReadsPerClaim * i + 1], heads[kReadsPerClaim * i + 2]);
       const bool changed_later = then.changes != now.changes;
       const bool changed_earlier = claimed > oldest && before.changes == now.changes;
-      if (now.revision == claimed && (changed_later || changed_earlier)) damaged.insert(batch[i]);
+      if (now.revision != claimed) continue;
+      if (changed_later || changed_earlier) {
+        damaged.insert(batch[i]);
+      } else {
+        heads_[batch[i].first] = now;
+      }
     }
   }
   co_return damaged;

@@ -2,6 +2,7 @@
 
 #include "cluster/etcd/etcd_gateway.h"
 #include "cluster/etcd/etcd_store.h"
+#include "core/runtime/call_counts.h"
 #include "testkit/fakes/test_etcd.h"
 
 namespace harbor {
@@ -15,7 +16,8 @@ constexpr const char* kKey = "test/owner";
 class LoneMember : public testing::Test {
  protected:
   LoneMember() {
-    first_ = Put(kKey, "first");
+    const MetaStore::Transaction create{{{kKey, 0}}, {{kKey, "first"}}, {kKey}};
+    first_ = InsistOn(loop_, [&] { return first_writer_.Commit(create); }).got.at(0).revision;
     between_ = Put("other", "");
     second_ = Put(kKey, "second");
     last_ = Put("other", "");
@@ -58,6 +60,7 @@ class LoneMember : public testing::Test {
   TestEtcd etcd_{loop_, authority_.Issue("etcd", CertificateUse::kEtcd, {"127.0.0.1"}), 1};
   TlsCredentials credentials_{authority_.Issue("node")};
   std::optional<EtcdStore> store_{std::in_place, loop_, credentials_, etcd_.endpoints()};
+  EtcdStore first_writer_{loop_, credentials_, etcd_.endpoints()};
   Revision first_ = 0;
   Revision between_ = 0;
   Revision second_ = 0;
@@ -79,6 +82,19 @@ TEST_F(LoneMember, AWriterThatMissedAChangeDoesNotWinByDamage) {
   Falsify(first_);
   EXPECT_FALSE(loop_.Run(Try(store_->Commit({{{kKey, first_}}, {{kKey, "rival"}}}))).ok());
   EXPECT_EQ(Commit({}).revision, last_);
+}
+
+TEST_F(LoneMember, AWriterThatMadeTheChangeBeforeDoesNotWinByDamage) {
+  Falsify(first_);
+  InsistOn(loop_, [&] { return first_writer_.Commit({}); });
+  EXPECT_FALSE(loop_.Run(Try(first_writer_.Commit({{{kKey, first_}}, {{kKey, "rival"}}}))).ok());
+  EXPECT_EQ(Commit({}).revision, last_);
+}
+
+TEST_F(LoneMember, AWriteOverOnesOwnNeedsNoRead) {
+  const auto reads = CallCounts()["etcd.read"].calls;
+  EXPECT_TRUE(Commit({{{kKey, second_}}, {{kKey, "third"}}, {kKey}}).applied);
+  EXPECT_EQ(CallCounts()["etcd.read"].calls, reads);
 }
 
 TEST_F(LoneMember, AWriterThatHasSeenTheDamageReplacesIt) {

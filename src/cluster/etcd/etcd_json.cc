@@ -62,13 +62,20 @@ auto Parse(BytesView text, Convert convert) {
 
 }  // namespace
 
-std::string TransactionRequest(const MetaStore::Transaction& transaction) {
+std::string TransactionRequest(const MetaStore::Transaction& transaction,
+                               const ChangeCounts& counts) {
   json compare = json::array();
   for (const auto& [key, revision] : transaction.expect) {
     compare.push_back({{"key", ToBase64(key)},
                        {"target", "MOD"},
                        {"result", "EQUAL"},
                        {"mod_revision", std::to_string(revision)}});
+  }
+  for (const auto& [key, changes] : counts) {
+    compare.push_back({{"key", ToBase64(key)},
+                       {"target", "VERSION"},
+                       {"result", "EQUAL"},
+                       {"version", std::to_string(changes)}});
   }
   json gets = Gets(transaction.get);
 

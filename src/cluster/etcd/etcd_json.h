@@ -8,7 +8,12 @@
 
 namespace harbor::etcd_json {
 
-std::string TransactionRequest(const MetaStore::Transaction& transaction);
+// How often each key has been written.
+using ChangeCounts = std::vector<std::pair<std::string, int64_t>>;
+
+// It expects those counts too.
+std::string TransactionRequest(const MetaStore::Transaction& transaction,
+                               const ChangeCounts& counts = {});
 // A transaction that only gets, and waits for no disk. Its answer may be of the past.
 std::string PlainReadRequest(const std::vector<std::string>& keys);
 MetaStore::Outcome ParseOutcome(const MetaStore::Transaction& transaction, BytesView response);

@@ -56,14 +56,6 @@ Task<std::string> AskForRun(EtcdGateway& member) {
       co_await member.Post(Kind::kRead, "/v3/cluster/member/list", "{}"));
 }
 
-Task<MetaStore::Outcome> TransactAlone(EtcdGateway& etcd, EtcdIndexCheck& check,
-                                       MetaStore::Transaction transaction) {
-  co_await check.RequireSound(transaction.expect);
-  MetaStore::Outcome outcome = co_await Transact(etcd, transaction);
-  co_await check.MarkDamaged(outcome.got, outcome.revision);
-  co_return outcome;
-}
-
 // One of the records that it puts shows whether another member has decided alike.
 void GetOnePut(MetaStore::Transaction& transaction) {
   const auto is_got = [&](const auto& put) {
@@ -90,9 +82,7 @@ EtcdStore::EtcdStore(AsioLoop& loop, TlsCredentials& credentials,
 EtcdStore::~EtcdStore() = default;
 
 Task<MetaStore::Outcome> EtcdStore::CommitStored(Transaction transaction) {
-  if (index_check_) {
-    co_return co_await TransactAlone(*gateway_, *index_check_, std::move(transaction));
-  }
+  if (index_check_) co_return co_await index_check_->Commit(*gateway_, std::move(transaction));
   const size_t gets = transaction.get.size();
   GetOnePut(transaction);
   for (size_t tries = 1;; ++tries) {
