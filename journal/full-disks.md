@@ -38,7 +38,7 @@ deletes.
 A program that fills a disk usually stops only at its first error, and would take the file's space too. So the file stays until nothing else has taken space for two seconds.
 That alone [gave it to a slow program](bugs/slow-filler-gets-the-reserve-file.md), so after others have taken room it also stays until the node needs it.
 Lending it to one merge at a time was the plan, and was not built: deletes, heartbeats and the journal need room before any merge does, so every write would have to borrow.
-No reserve outlasts a program that takes all space for ever, since that also takes what deletes free.
+That is what [was built later](bugs/disks-too-full-for-any-merge.md#the-second-attempt), in place of both rules.
 
 **Patches.** On full disks a new expiry of a long string gets `OOM`, on both sites. Before that, each stage from a batch to its flush holds a 64th of the free space for each node, and such flushes start twice a second at most.
 So they slow down as the room goes. Three nodes with the least reserve, 8 MiB, were nearly filled with 20 kB strings. They got pipelines of `EXPIRE`, then `DEL` of every key, then new values:

@@ -9,7 +9,7 @@ but its flush writes the whole string again. Other programs' files could take th
 
 **Fix** Such an expiry counts as storing the string, and part of the reserve is held as a file. See [holding the room](../full-disks.md#holding-the-room).
 
-A program that goes on taking all free space still gets that room, as it would whatever deletes free. A `storage.disk_limit` that is lowered to what is stored leaves none either.
+A program that goes on taking all free space still got that room. A `storage.disk_limit` that is lowered to what is stored leaves none either.
 
 **Wrong guesses** Charging a change of expiry its string's length against the ration was built, and taken out again. Three nodes with a reserve of 8 MiB were filled with 20 kB strings.
 They got `EXPIRE` for 70 s, and then `DEL` for 45 s. Each cell is one run:
@@ -25,3 +25,19 @@ The code had three gaps, and the runs do not tell which mattered. The ration is 
 The charge would also hold a full standby with that reserve to about 26 such entries for each compaction, with all later entries behind them.
 
 **Test** `BallastTest.*` and `test_renewing_long_strings_leaves_room_to_compact`. `OpenBugOfFullDisks.NothingIsFreedOnceNoMergeFits` is expected to fail.
+
+## The second attempt
+
+**Showed** Three nodes had disks of their own, of which another program took all free space twice a second. No delete succeeded in two minutes. In a unit test, committed entries were not applied while a flush found no room, so reads waited for them.
+
+**Cause** The file could only be kept or removed whole, so the node had to guess when the other program had stopped. Two rules had already been tried for that guess. And the engine kept to its share of memory even if no flush could end.
+
+**Fix** `Ballast` is now the disk through which blocks are written. A write that lacks room cuts its own size off the file, and each removal gives its size back. The guesses are gone. This also lets a branch be dropped on a device with no free byte.
+On full disks, an engine whose flush has taken a second applies the rest of its log in memory.
+
+**Cost** A full disk takes two more system calls for each write, and a third to cut the file. The file is three quarters of the reserve, where it was five eighths. An engine that cannot flush may pass its share of memory by its backlog and one ration of deletes.
+
+**Left** A merge must write before it frees, so with no room at all nothing can be freed. That still happens if `storage.disk_limit` is lowered to what is stored, or if a node stores too little to have the file.
+A program that retries without any pause can also take room between the cut and the write. Only an allocator of Harbor's own, inside one large file, would close that gap.
+
+**Test** `test_deletes_free_space_beside_a_program_that_keeps_taking_all_of_it`, `BallastTest.LendsItsRoomToOneMergeAfterAnotherBesideAProgramThatNeverStops` and `FullDisks.ShowAllThatIsCommittedThoughNoFlushFits`.

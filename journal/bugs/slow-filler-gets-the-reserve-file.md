@@ -13,4 +13,4 @@
 **Wrong guesses** That waiting for the node's need would do alone. On real disks the file still went with 3 MiB left beside it, probably because a node compacts as soon as it is full.
 
 **Cost** On a disk that another program has nearly filled, a sudden write that does not fit beside the file is refused, and fits about three seconds later.
-A program that is slower still, or pauses, just when the node needs the file [still gets the room](disks-too-full-for-any-merge.md).
+A program that is slower still, or pauses, just when the node needs the file still got the room. So this rule was [replaced](disks-too-full-for-any-merge.md#the-second-attempt).

@@ -122,9 +122,15 @@ class Drive::Mounted final : public Disk {
   }
 
   void Allocate(const std::string& path, uint64_t bytes) override {
-    const auto file = Open(path, /*create=*/true);
-    file->Write(0, Bytes(bytes, '\0'));
-    file->Sync();
+    Open(path, /*create=*/true);
+    drive_.AdmitChange(loop_);
+    Inode& inode = *drive_.names_.at(path);
+    const uint64_t size = inode.current.size();
+    if (bytes > size && drive_.UsedBytes() + (bytes - size) > drive_.capacity) {
+      Fail(Fault::kNoSpace, "the simulated disk is full");
+    }
+    inode.current.resize(bytes);
+    inode.synced.resize(bytes);
   }
 
   void Remove(const std::string& path) override {

@@ -48,7 +48,7 @@ class Disk {
   virtual std::shared_ptr<File> OpenToRead(const std::string& path) = 0;
   // The file must exist, and whoever opened it so before must have let go of it.
   virtual std::shared_ptr<SyncedFile> OpenSynced(const std::string& path);
-  // Creates a file that takes this much space, so that nothing else can.
+  // Creates, extends or cuts a file so that it takes this much space. It is not synced.
   virtual void Allocate(const std::string& path, uint64_t bytes) = 0;
   // A missing file is no error.
   virtual void Remove(const std::string& path) = 0;

@@ -90,7 +90,12 @@ class PosixFile final : public File {
   }
 
   void Allocate(uint64_t bytes) {
-    if (const int code = posix_fallocate(descriptor_, 0, bytes)) FailOn("allocate", path_, code);
+    const uint64_t size = Size();
+    if (bytes <= size) {
+      if (ftruncate(descriptor_, bytes) != 0) FailOn("shorten", path_);
+    } else if (const int code = posix_fallocate(descriptor_, size, bytes - size)) {
+      FailOn("allocate", path_, code);
+    }
   }
 
   // Only root may give a file away. Others can still leave it to its group.
@@ -157,9 +162,7 @@ std::shared_ptr<SyncedFile> PosixDisk::OpenSynced(const std::string& path) {
 }
 
 void PosixDisk::Allocate(const std::string& path, uint64_t bytes) {
-  PosixFile file(root_ / path, O_RDWR | O_CREAT);
-  file.Allocate(bytes);
-  file.Sync();
+  PosixFile(root_ / path, O_RDWR | O_CREAT).Allocate(bytes);
 }
 
 void PosixDisk::Remove(const std::string& path) { RemoveAt(root_ / path); }

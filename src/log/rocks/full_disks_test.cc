@@ -2,6 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "core/runtime/promise.h"
 #include "testkit/fakes/rocks_fixture.h"
 
 namespace harbor {
@@ -172,6 +173,24 @@ TEST_F(FullDisks, TakeFlushesThoughLevel0IsFullAndCannotBeMerged) {
     ASSERT_LT(rounds, 10);
     loop_.Run(engine_->Reclaim());
   }
+  ExpectExactNowAndWhenReopened();
+}
+
+Task<> GiveUpLater() { co_await Sleep(20s); }
+
+TEST_F(FullDisks, ShowAllThatIsCommittedThoughNoFlushFits) {
+  store_.is_full = true;
+  store_.mishap = FakeFileStore::Mishap::kWait;
+  store_.mishap_at = store_.changes + 1;
+  for (int key = 0; key < 40; ++key) {
+    const auto run = Set(std::to_string(key), kFlushBytes);
+    loop_.Run(FirstOf(engine_->Apply({run}), GiveUpLater()));
+    ASSERT_EQ(engine_->applied().position, run->last);
+  }
+  ExpectExact(engine_->TakeSnapshot());
+  store_.mishap_at = UINT64_MAX;
+  store_.released.Notify();
+  loop_.Run(engine_->Flush());
   ExpectExactNowAndWhenReopened();
 }
 

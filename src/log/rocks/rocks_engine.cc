@@ -46,6 +46,8 @@ constexpr double kSlowestIntake = 1 * kMiB;
 constexpr double kLateMemoryShare = 0.75;
 // Where room is short, patches must not use it up before all nodes have heard that it is.
 constexpr Duration kPatchFlushInterval = 500ms;
+// On full disks, a flush that takes this long may be waiting for room.
+constexpr Duration kStuckFlush = 1s;
 // A read recurses through the frozen buffers, and a takeover replays them.
 constexpr size_t kMostFrozen = 16;
 
@@ -213,10 +215,16 @@ class RocksEngine final : public Engine {
     return std::clamp((used - kLateMemoryShare) / (1 - kLateMemoryShare), 0.0, 1.0);
   }
 
+  // Reads wait for what is committed, so that is then applied beyond the log's share of memory.
+  // Little more comes: full disks take only deletes, and ration them.
+  bool LacksRoomToFlush() const {
+    return !frozen_.empty() && Now() >= flush_began_ + kStuckFlush && files_.IsFull();
+  }
+
   Task<> AwaitTurn() {
     bridge_->Check();
-    while (writing_ || IsFull()) {
-      co_await changed_.Wait();
+    while (writing_ || (IsFull() && !LacksRoomToFlush())) {
+      co_await changed_.WaitFor(kStuckFlush);
       bridge_->Check();
     }
   }
@@ -228,7 +236,7 @@ class RocksEngine final : public Engine {
   // A commit has found room beforehand, but another log may have frozen a buffer since.
   Task<> AwaitNodeRoom() {
     while (node_->frozen_bytes >= NodeRoom() + BufferLimit()) {
-      co_await node_->thawed.Wait();
+      if (!co_await node_->thawed.WaitFor(kStuckFlush) && files_.IsFull()) break;
       bridge_->Check();
     }
   }
@@ -269,7 +277,7 @@ class RocksEngine final : public Engine {
     if (writing_ || !dirty_ || !writable_) return;
     const bool is_full = active_->bytes() >= BufferLimit() / 100 * fill_percent_ ||
                          active_->patched_bytes() > PatchLimit();
-    if (!freeze_wanted_ && !is_full) return;
+    if (!freeze_wanted_ && (!is_full || frozen_.size() >= kMostFrozen)) return;
     fill_percent_ = RandomFill();
     frozen_.push_back({active_view_, applied_, active_->bytes(), active_->largest_value(),
                        active_->patched_bytes()});
@@ -298,6 +306,7 @@ class RocksEngine final : public Engine {
       while (frozen_.empty()) {
         co_await changed_.Wait();
       }
+      flush_began_ = Now();
       if (frozen_.front().patched_bytes > files_.PatchBytes()) {
         co_await SleepUntil(next_flush_of_patches);
         next_flush_of_patches = Now() + kPatchFlushInterval;
@@ -334,6 +343,7 @@ class RocksEngine final : public Engine {
   std::deque<Frozen> frozen_;  // Oldest first.
   size_t frozen_bytes_ = 0;
   uint64_t buffers_stored_ = 0;
+  Instant flush_began_;
 
   std::shared_ptr<WriteBuffer> active_;
   std::shared_ptr<const WriteBuffer::View> active_view_;  // At `applied_`.

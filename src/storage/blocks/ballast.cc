@@ -5,87 +5,154 @@
 namespace harbor {
 namespace {
 
-constexpr int kQuietMeasures = 2;
-// The node needs the file once the room beside it would not last for so many measures.
-constexpr int kMeasuresAhead = kQuietMeasures + 2;
+constexpr const char* kPath = "reserve";
+constexpr uint64_t kBlockBytes = 4 * kKiB;
+// A file system needs room for its own records too. Each try allows four times as much.
+constexpr uint64_t kLeastSlack = 4 * kKiB;
+constexpr uint64_t kMostSlack = 4 * kMiB;
+// By then a program that stops at its first error has done so.
+constexpr int kMeasuresBeforeSharing = 3;
 
-uint64_t SizeOfFile(Disk& disk) try {
-  return disk.OpenToRead(Ballast::kPath)->Size();
+uint64_t InBlocks(uint64_t bytes) { return (bytes + kBlockBytes - 1) / kBlockBytes * kBlockBytes; }
+uint64_t Beyond(uint64_t bytes, uint64_t limit) { return bytes - std::min(bytes, limit); }
+
+uint64_t SizeOf(Disk& disk, const std::string& path) try {
+  return disk.OpenToRead(path)->Size();
 } catch (const Error& error) {
   if (error.fault() != Fault::kNotFound) throw;
   return 0;
 }
 
-void Resize(Disk& disk, uint64_t bytes) {
-  disk.Remove(Ballast::kPath);
-  try {
-    if (bytes == 0) return;
-    disk.Allocate(Ballast::kPath, bytes);
-    disk.SyncFolder(".");
-  } catch (const Error&) {
-    disk.Remove(Ballast::kPath);
-    throw;
-  }
-}
-
 }  // namespace
 
-Task<> Ballast::Measure() {
-  // So it is after a write that the device refused, whatever that says is free.
-  const bool reached = space_.free_on_device() < held_;
-  co_await Read();
-  const uint64_t left = space_.free_on_device() + space_.used();
-  const uint64_t little = space_.reserve() / (IsSqueezed() ? 1024 : 32);
-  const bool taken = left + little < std::exchange(left_by_others_, left);
-  quiet_measures_ = taken ? 0 : std::min(quiet_measures_ + 1, kQuietMeasures);
-  left_with_room_ = SpareBytes() >= space_.reserve() ? left : std::max(left_with_room_, left);
-  NoteNeed(reached);
+class Ballast::BorrowingFile final : public File {
+ public:
+  BorrowingFile(std::shared_ptr<Ballast> ballast, std::shared_ptr<File> file)
+      : ballast_(std::move(ballast)), file_(std::move(file)) {}
 
-  const uint64_t wanted = WantedBytes();
-  if (wanted == held_) co_return;
-  std::ignore = co_await Try(Blocking([disk = disk_, wanted] { Resize(*disk, wanted); }));
-  co_await Read();
+  void ReadOnto(Bytes& out, uint64_t offset, size_t size) override { file_->ReadOnto(out, offset, size); }
+  bool ReadCached(std::span<char> out, uint64_t offset) override { return file_->ReadCached(out, offset); }
+  void Uncache() override { file_->Uncache(); }
+  uint64_t Size() override { return file_->Size(); }
+  void Sync() override { file_->Sync(); }
+
+  void Write(uint64_t offset, BytesView bytes) override {
+    // Some file systems report a lack of room only at the sync, which cannot be repeated.
+    if (ballast_->is_near_full_ && ballast_->held_ > 0) {
+      ballast_->LendIfShort(Beyond(InBlocks(offset + bytes.size()), InBlocks(file_->Size())));
+    }
+    ballast_->WithRoom(bytes.size(), [&] { file_->Write(offset, bytes); });
+  }
+
+ private:
+  const std::shared_ptr<Ballast> ballast_;
+  const std::shared_ptr<File> file_;
+};
+
+std::shared_ptr<File> Ballast::Open(const std::string& path, bool create) {
+  std::shared_ptr<File> file;
+  WithRoom(0, [&] { file = disk_->Open(path, create); });
+  return std::make_shared<BorrowingFile>(shared_from_this(), std::move(file));
 }
 
-Task<> Ballast::Read() {
-  const auto [held, free] =
-      co_await Blocking([disk = disk_] { return std::pair(SizeOfFile(*disk), disk->FreeBytes()); });
-  held_ = held;
-  space_.SetDeviceFree(free + held);
+void Ballast::Rename(const std::string& from, const std::string& to) {
+  WithRoom(0, [&] { disk_->Rename(from, to); });
 }
 
-void Ballast::NoteNeed(bool reached) {
-  const uint64_t written = space_.appended() - std::exchange(appended_, space_.appended());
-  const uint64_t ahead = kMeasuresAhead * written + space_.reserve() / 1024;
-  if (SpareBytes() >= space_.reserve()) {
-    needed_ = false;
-  } else if (!needed_ && (reached || space_.free_on_device() <= held_ + ahead)) {
-    needed_ = true;
-    // A program that is still writing must meet its error first.
-    if (IsSqueezed()) quiet_measures_ = 0;
+void Ballast::MakeFolder(const std::string& path) {
+  WithRoom(0, [&] { disk_->MakeFolder(path); });
+}
+
+void Ballast::Remove(const std::string& path) {
+  const uint64_t bytes = held_ < wanted_ ? InBlocks(SizeOf(*disk_, path)) : 0;
+  WithRoom(0, [&] { disk_->Remove(path); });
+  if (bytes == 0) return;
+  const std::lock_guard lock(mutex_);
+  freed_ += bytes;
+}
+
+uint64_t Ballast::FreeBytes() {
+  const std::lock_guard lock(mutex_);
+  held_ = SizeOf(*disk_, kPath);
+  return disk_->FreeBytes() + held_;
+}
+
+void Ballast::LendIfShort(uint64_t bytes) {
+  if (bytes == 0 || disk_->FreeBytes() >= margin_ + bytes) return;
+  const std::lock_guard lock(mutex_);
+  Resize(Beyond(held_, bytes));
+}
+
+void Ballast::WithRoom(uint64_t bytes, const std::function<void()>& change) {
+  for (uint64_t slack = kLeastSlack;; slack *= 4) {
+    try {
+      change();
+      if (slack > kLeastSlack) TakeBack();
+      return;
+    } catch (const Error& error) {
+      if (error.fault() != Fault::kNoSpace) throw;
+      if (held_ == 0 || slack > kMostSlack) {
+        TakeBack();
+        throw;
+      }
+    }
+    const std::lock_guard lock(mutex_);
+    const uint64_t before = held_;
+    Resize(Beyond(before, InBlocks(bytes) + slack));
+    freed_ += before - held_;
   }
 }
 
-bool Ballast::IsSqueezed() const {
-  return left_by_others_ + space_.reserve() / 32 < left_with_room_;
+void Ballast::TakeBack() try {
+  if (held_ >= wanted_) return;
+  const std::lock_guard lock(mutex_);
+  const uint64_t before = held_;
+  const uint64_t lacking = Beyond(wanted_, before);
+  const uint64_t free = disk_->FreeBytes();
+  freed_ = std::min(freed_, lacking);
+  Resize(before + std::min({lacking, free, std::max(freed_, Beyond(free, margin_))}));
+  freed_ = Beyond(freed_, held_ - before);
+} catch (const Error&) {
+  return;  // The next measure reports it.
 }
 
-uint64_t Ballast::SpareBytes() const {
-  return space_.free() - std::min(space_.free(), space_.reserve());
+void Ballast::Resize(uint64_t bytes) try {
+  if (bytes == held_) return;
+  disk_->Allocate(kPath, bytes);
+  held_ = bytes;
+} catch (const Error&) {
+  return;  // The next measure finds the true size.
 }
 
-uint64_t Ballast::WantedBytes() const {
-  const uint64_t reserve = space_.reserve();
-  const uint64_t spare = SpareBytes();
-  const bool may_go = quiet_measures_ == kQuietMeasures && (needed_ || !IsSqueezed());
-  // The node's own writes must find it gone before they reach it.
-  if (spare <= reserve / 2) return may_go ? 0 : held_;
-  if (spare < reserve || !space_.counted()) return held_;
+Task<> Ballast::Measure(DiskSpace& space) {
+  const auto self = shared_from_this();
+  const uint64_t free = co_await Blocking([self] { return self->FreeBytes(); });
+  space.SetDeviceFree(free);
+  const bool has_no_room = Beyond(free, held_) < space.reserve() / 64;
+  measures_without_room_ = has_no_room ? measures_without_room_ + 1 : 0;
+  is_near_full_ = free < 2 * space.reserve();
+  margin_ = space.reserve() / 8;
+  wanted_ = WantedBytes(space);
+  if (wanted_ == held_) co_return;
+  co_await Blocking([self] {
+    self->TakeBack();
+    const std::lock_guard lock(self->mutex_);
+    self->Resize(std::min(self->held_.load(), self->wanted_.load()));
+  });
+}
+
+uint64_t Ballast::WantedBytes(const DiskSpace& space) const {
+  const uint64_t reserve = space.reserve();
+  const uint64_t before = std::max(wanted_.load(), held_.load());
+  if (!space.counted()) return before;
   // With less data, no deletes could bring the reserve back.
-  if (space_.used() < reserve / 2) return 0;
-  const uint64_t fitting = reserve / 8 * 5;
-  const bool is_near = held_ >= fitting / 8 * 7 && held_ <= fitting / 8 * 9;
-  return is_near || space_.used() < reserve ? held_ : fitting;
+  if (space.used() < reserve / 2 && !is_near_full_) return 0;
+  const uint64_t whole = InBlocks(reserve / 8 * 6);
+  const uint64_t shared = InBlocks(reserve / 8 * 5);
+  if (before == 0 && space.used() < reserve) return 0;
+  if (measures_without_room_ >= kMeasuresBeforeSharing) return shared;
+  if (is_near_full_) return std::clamp(before, shared, whole);
+  return before >= whole / 8 * 7 && before <= whole ? before : whole;
 }
 
 }  // namespace harbor

@@ -1,43 +1,61 @@
 #pragma once
 
+#include <atomic>
+#include <functional>
+#include <mutex>
+
 #include "core/runtime/disk.h"
 #include "core/runtime/task.h"
 #include "storage/blocks/disk_space.h"
 
 namespace harbor {
 
-// A file that holds part of the reserve, so that another program cannot take the room that deletes
-// and their compaction need. It counts as free space. It is removed when the disk is nearly full,
-// but not while something else is still filling the disk, since that would take the room too.
-// Another program may be slow or pause, so once one has taken room, the file also stays until the
-// node's own writes need it.
-class Ballast {
+// A disk with a file that holds part of the reserve, so that another program cannot take the room
+// that deletes and their compaction need. The file counts as free space.
+//
+// Invariant: its room is never left free for another program. On a full disk each of the node's
+// writes cuts off just what it needs, and what the node removes goes back to the file. The one
+// exception is a sixth of it, for etcd and the node's small files, once the device has no room.
+class Ballast final : public Disk, public std::enable_shared_from_this<Ballast> {
  public:
-  static constexpr const char* kPath = "reserve";
+  explicit Ballast(std::shared_ptr<Disk> disk) : disk_(std::move(disk)) {}
 
-  // `space` outlives it.
-  Ballast(std::shared_ptr<Disk> disk, DiskSpace& space) : disk_(std::move(disk)), space_(space) {}
+  // Measures the device's free space for `space`, and sizes the file. Call it about once a second.
+  // Throws as the disk does.
+  Task<> Measure(DiskSpace& space);
+  // Call it once removed files are closed. Blocks, and never throws.
+  void TakeBack();
 
-  // Measures the device's free space for `space`, and makes or removes the file. Call it about once
-  // a second. Throws as the disk does.
-  Task<> Measure();
+  std::shared_ptr<File> Open(const std::string& path, bool create) override;
+  std::shared_ptr<File> OpenToRead(const std::string& path) override { return disk_->OpenToRead(path); }
+  std::shared_ptr<SyncedFile> OpenSynced(const std::string& path) override { return disk_->OpenSynced(path); }
+  void Allocate(const std::string& path, uint64_t bytes) override { disk_->Allocate(path, bytes); }
+  void Remove(const std::string& path) override;
+  void Rename(const std::string& from, const std::string& to) override;
+  void MakeFolder(const std::string& path) override;
+  void SyncFolder(const std::string& path) override { disk_->SyncFolder(path); }
+  std::vector<Listed> List(const std::string& folder) override { return disk_->List(folder); }
+  uint64_t FreeBytes() override;
 
  private:
-  bool IsSqueezed() const;
-  uint64_t SpareBytes() const;
-  uint64_t WantedBytes() const;
-  void NoteNeed(bool reached);
-  Task<> Read();
+  class BorrowingFile;
+
+  uint64_t WantedBytes(const DiskSpace& space) const;
+  void LendIfShort(uint64_t bytes);
+  // Repeats a change for which the device has no room, with `bytes` and some more from the file.
+  void WithRoom(uint64_t bytes, const std::function<void()>& change);
+  // Needs the lock. The size may stay as it was.
+  void Resize(uint64_t bytes);
 
   const std::shared_ptr<Disk> disk_;
-  DiskSpace& space_;
-  uint64_t held_ = 0;
-  uint64_t left_by_others_ = 0;  // All of the device that is free or this node's.
-  int quiet_measures_ = 0;       // In a row, in which others took little.
-  // The most that others left since there last was room to spare. At a start, it may be any.
-  uint64_t left_with_room_ = std::numeric_limits<uint64_t>::max();
-  uint64_t appended_ = 0;  // At the last measure.
-  bool needed_ = false;    // By the node's own writes, since there last was room to spare.
+  std::mutex mutex_;  // For changes of the next two.
+  std::atomic<uint64_t> held_ = 0;
+  uint64_t freed_ = 0;  // By the node, and not yet taken back.
+  std::atomic<uint64_t> wanted_ = 0;
+  // What the node leaves free beside the file, since other programs may need a little.
+  std::atomic<uint64_t> margin_ = 0;
+  std::atomic<bool> is_near_full_ = false;
+  int measures_without_room_ = 0;  // In a row. Only for the loop.
 };
 
 }  // namespace harbor

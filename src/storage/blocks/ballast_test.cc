@@ -81,6 +81,21 @@ TEST_F(BallastTest, GivesWayToAMergeThatDoesNotFitInWhatAnotherProgramLeft) {
   EXPECT_TRUE(AddTable(11, kMiB / 4, Priority::kCompaction));
 }
 
+TEST_F(BallastTest, LendsItsRoomToOneMergeAfterAnotherBesideAProgramThatNeverStops) {
+  const auto let_it_take_all = [&] {
+    for (int turn = 0; turn < 10; ++turn) {
+      drive_.capacity = drive_.UsedBytes();
+      RunFor(500ms);
+    }
+  };
+  for (uint64_t serial = 10; serial < 30; ++serial) {
+    let_it_take_all();
+    ASSERT_TRUE(AddTable(serial, kMiB / 4, Priority::kCompaction)) << serial;
+    let_it_take_all();
+    ASSERT_TRUE(rig_.Ask(DeleteCopies{TableId(serial).epoch, {TableId(serial)}}).ok());
+  }
+}
+
 TEST_F(BallastTest, IsFoundAgainAfterARestartOnAFullDisk) {
   rig_.node.LosePower();
   drive_.capacity = drive_.UsedBytes();

@@ -15,14 +15,13 @@ constexpr Duration kCountPatience = 200ms;
 }  // namespace
 
 Store::Store(std::shared_ptr<Disk> disk, Incarnation incarnation, const BlockStoreOptions& options)
-    : files_(std::make_shared<CopyFiles>(disk, options.extra_open_copies)),
+    : ballast_(std::make_shared<Ballast>(disk)), files_(std::make_shared<CopyFiles>(ballast_, options.extra_open_copies)),
       writes_(disk),
       reads_(disk, writes_),
-      cached_(disk),
+      cached_(std::move(disk)),
       local_cache_(options.cache),
       incarnation_(incarnation),
       space_(options),
-      ballast_(std::move(disk), space_),
       resting_(logs_, space_, options.rest_after),
       journal_(files_, options.journal_bytes, options.sync_interval) {}
 
@@ -92,7 +91,7 @@ Task<> Store::CountAllResting() {
 }
 
 Task<> Store::MeasureSpace() {
-  const Result<> measured = co_await Try(ballast_.Measure());
+  const Result<> measured = co_await Try(ballast_->Measure(space_));
   journal_.AllowTails(measured.ok() && space_.fullness() == Fullness::kRoomy);
   if (!local_cache_) co_return;
   space_.SetCached(co_await Blocking([cache = local_cache_, limit = space_.CacheLimit(),

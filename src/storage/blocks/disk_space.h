@@ -18,7 +18,6 @@ class DiskSpace {
 
   uint64_t used() const { return used_; }
   uint64_t free() const { return std::min(device_free_, UnderLimit()); }
-  uint64_t free_on_device() const { return device_free_; }  // With the Ballast.
   // Compactions grow with the data, until tables reach their largest size. The disk's own size says
   // nothing: it may be full of other things.
   uint64_t reserve() const {
@@ -64,7 +63,6 @@ class DiskSpace {
   }
   bool counted() const { return counted_; }
   void NoteCounted() { counted_ = true; }
-  uint64_t appended() const { return appended_; }
   void NoteAppend(uint64_t bytes) { appended_ += bytes; }
 
   void Take(uint64_t bytes) {

@@ -81,6 +81,7 @@ class Store final : public BlockStore {
   Task<> AllAppendsFinished(LogId log);
   void Adopt(KnownLog& log, const CopyFiles::Lengths& found);
 
+  std::shared_ptr<Ballast> ballast_;
   std::shared_ptr<CopyFiles> files_;
   WriteWatch writes_;
   ReadWatch reads_;
@@ -89,7 +90,6 @@ class Store final : public BlockStore {
   Incarnation incarnation_;
   uint32_t generation_ = 0;
   DiskSpace space_;
-  Ballast ballast_;
   std::array<size_t, 2> unsynced_{};
   CommitWaits commit_waits_;
   uint64_t bytes_read_for_repair_ = 0;
