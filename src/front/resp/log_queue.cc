@@ -283,6 +283,7 @@ void LogQueue::Send(Work& work) {
   using Reader = RequestJob::Plan::Reader;
   if (work.service.only_reads) plan.reader = reading ? Reader::kBeside : Reader::kInTurn;
   if (work.may_block) plan.waiter = presence_;
+  if (reading) plan.listener = presence_;
   if (blocked_) {
     plan.blocking = blocked_->NextTry();
     work.received = Now();

@@ -7,6 +7,8 @@ namespace {
 constexpr size_t kMaxWatchedBytes = 256 * kKiB;
 constexpr size_t kAlwaysWatchedBytes = 4 * kKiB;
 constexpr size_t kBytesPerWatch = 64;
+// The longest string counts as half of this.
+constexpr uint64_t kMostRowsOfWatch = 1 << 12;
 
 void RejectIfLarge(const Client& client, const RequestList& commands) {
   const SizeLimits& limits = client.node.options.sizes;
@@ -18,10 +20,21 @@ class WatchJob final : public Job {
  public:
   explicit WatchJob(Args keys) : keys_(keys.begin(), keys.end()) {}
 
+  // It reads whole strings, so it may leave some keys for another turn.
   void Run(Transaction& transaction) override {
-    for (const Bytes& key : keys_) {
-      watches.push_back(transaction.Watch(key));
+    transaction.AllowRows(kMostRowsOfWatch);
+    try {
+      for (const Bytes& key : keys_) {
+        watches.push_back(transaction.Watch(key));
+      }
+    } catch (const TurnTooLong&) {
+      HARBOR_CHECK(!watches.empty());
     }
+    transaction.AllowRows(UINT64_MAX);
+  }
+
+  Duration time_taken() const override {
+    return watches.size() < keys_.size() ? kTurn : 0s;
   }
 
   void Foresee(std::vector<ReadHint>& hints) const override {
@@ -37,9 +50,13 @@ class WatchJob final : public Job {
 };
 
 Task<> AddWatches(std::shared_ptr<ServedLog> log, Args keys, Watching& watching) {
-  const auto job = std::make_shared<WatchJob>(keys);
-  co_await log->Submit(job).Get();
-  watching.watches.insert(watching.watches.end(), job->watches.begin(), job->watches.end());
+  std::vector<std::shared_ptr<KeyWatch>> watches;
+  while (watches.size() < keys.size()) {
+    const auto job = std::make_shared<WatchJob>(keys.subspan(watches.size()));
+    co_await log->Submit(job).Get();
+    watches.insert(watches.end(), job->watches.begin(), job->watches.end());
+  }
+  watching.watches.insert(watching.watches.end(), watches.begin(), watches.end());
 }
 
 Task<> WatchKeys(Client& client, Args args) {

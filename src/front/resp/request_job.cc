@@ -14,6 +14,9 @@ constexpr size_t kFreeBytes = 16 * kKiB;
 // In the log's turn: under a second's work, and for what could run beside it, about one turn's.
 constexpr uint64_t kMostRowsOfWrite = 1 << 20;
 constexpr uint64_t kMostRowsOfRead = 1 << 14;
+// A client that has only stopped sending looks gone too, so shorter reads are always answered.
+constexpr Duration kLongRead = 5s;
+constexpr Duration kClientLookInterval = 100ms;
 
 }  // namespace
 
@@ -27,6 +30,7 @@ void RequestJob::Run(Transaction& transaction) {
       std::span(plan_.list->requests()).subspan(plan_.first + answers_.ends.size());
   answers_.ends.reserve(requests.size());
   const auto began = std::chrono::steady_clock::now() - time_taken_;
+  look_for_client_at_ = began + kLongRead;
   for (const RequestList::Request& request : requests) {
     const size_t answered = answers_.ends.size();
     Answer(request, transaction);
@@ -137,6 +141,7 @@ void RequestJob::RunMulti(const Multi& multi, Transaction& transaction, Reply& r
   reply.Array(multi.commands.requests().size());
   for (const RequestList::Request& request : multi.commands.requests()) {
     RunCommand(multi.commands, request, transaction, reply);
+    transaction.CheckEntry();
   }
 }
 
@@ -146,6 +151,7 @@ void RequestJob::RunCommand(const RequestList& list, const RequestList::Request&
   if (request.command == nullptr) return reply.Encoded(args[0]);
   const bool is_script = request.command->keys.counted;
   if (is_script && plan_.reader == Plan::Reader::kInTurn) throw TurnTooLong(0);
+  if (plan_.listener) transaction.SetRowCheck([this] { StopIfAbandoned(); });
   std::vector<size_t>* used = plan_.notes_keys ? &used_keys_ : nullptr;
   KeeperTally* tally = tally_ ? &*tally_ : nullptr;
   try {
@@ -160,6 +166,15 @@ void RequestJob::RunCommand(const RequestList& list, const RequestList::Request&
     reply.Error(rejection.what());
     NoteError(rejection.what());
   }
+}
+
+void RequestJob::StopIfAbandoned() {
+  const auto now = std::chrono::steady_clock::now();
+  if (now < look_for_client_at_) return;
+  if (plan_.listener->HasEnded()) {
+    Fail(Fault::kInvalid, "a long read was given up, since its connection is closing");
+  }
+  look_for_client_at_ = now + kClientLookInterval;
 }
 
 void RequestJob::NoteError(std::string_view error) {

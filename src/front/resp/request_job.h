@@ -65,6 +65,8 @@ class RequestJob final : public Job, private Reply::Bound {
     // If the list is one command that may block: its client, and what its last try left.
     std::shared_ptr<Presence> waiter;
     BlockingState blocking;
+    // If it runs beside the log's writes, where no limit ends a read: its client.
+    std::shared_ptr<Presence> listener;
   };
 
   RequestJob(Plan plan, std::shared_ptr<JobContext> context,
@@ -104,6 +106,7 @@ class RequestJob final : public Job, private Reply::Bound {
   void RunMulti(const Multi& multi, Transaction& transaction, Reply& reply);
   void RunCommand(const RequestList& list, const RequestList::Request& request,
                   Transaction& transaction, Reply& reply);
+  void StopIfAbandoned();
   void NoteError(std::string_view error);
   void EndEntry(Transaction& transaction);
   void Allow(size_t buffer_bytes) override;
@@ -116,6 +119,7 @@ class RequestJob final : public Job, private Reply::Bound {
   size_t reply_start_ = 0;
   size_t borrowed_bytes_ = 0;
   Duration time_taken_{};
+  std::chrono::steady_clock::time_point look_for_client_at_;
   Duration script_time_{};            // Of the present request.
   std::vector<size_t> used_keys_;     // Likewise.
   std::optional<KeeperTally> tally_;  // Likewise.

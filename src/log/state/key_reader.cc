@@ -11,6 +11,10 @@ constexpr size_t kMostRows = 10'000;
 // Looking a string up only copies it, which is so many times quicker than scanning as many bytes.
 constexpr size_t kCopySpeedup = 16;
 constexpr uint64_t kReadsPerCheck = 64;
+constexpr size_t kBytesPerCheck = 64 * kKiB;
+constexpr uint64_t kDeletedPerRow = 16;
+// A user cannot avoid them, so those of a few scans must never make a write fail.
+constexpr uint64_t kMostRowsForDeleted = 1 << 16;
 
 RowKind RowKindOf(KeyType type) {
   HARBOR_CHECK(type != KeyType::kNone);
@@ -76,7 +80,7 @@ std::optional<Bytes> KeyReader::GetMember(BytesView key, MemberKind member, Byte
 }
 
 void KeyReader::Count(uint64_t rows, size_t bytes) {
-  if (row_check_ && ++reads_ % kReadsPerCheck == 0) row_check_();
+  if (row_check_ && (++reads_ % kReadsPerCheck == 0 || bytes > kBytesPerCheck)) row_check_();
   PassOver(rows, bytes);
 }
 
@@ -87,9 +91,22 @@ RowVisitor KeyReader::Counting(size_t prefix_bytes, const FieldVisitor& visit) {
   };
 }
 
+void KeyReader::Walk(BytesView from, BytesView to, ScanOrder order, const RowVisitor& visit) {
+  uint64_t deleted = 0;
+  const GapVisitor on_gap = [&deleted](BytesView, size_t more) {
+    deleted += more;
+    return true;
+  };
+  order == ScanOrder::kAscending ? rows().Walk(from, to, visit, on_gap)
+                                 : rows().WalkBack(from, to, visit, on_gap);
+  if (deleted < kDeletedPerRow) return;
+  if (row_check_) row_check_();
+  PassOver(std::min(deleted / kDeletedPerRow, kMostRowsForDeleted), 0);
+}
+
 void KeyReader::ScanFields(BytesView key, BytesView from, const FieldVisitor& visit) {
   const Bytes prefix = RowKey(RowKind::kField, key);
-  rows().Scan(RowKey(RowKind::kField, key, from), PrefixEnd(prefix),
+  Walk(RowKey(RowKind::kField, key, from), PrefixEnd(prefix), ScanOrder::kAscending,
               Counting(prefix.size(), visit));
 }
 
@@ -99,9 +116,7 @@ void KeyReader::ScanMembers(BytesView key, const MemberRange& range, ScanOrder o
   const Bytes from = prefix + range.from;
   const Bytes to = range.to.empty() ? PrefixEnd(prefix) : prefix + range.to;
   if (from >= to) return;
-  const RowVisitor on_row = Counting(prefix.size(), visit);
-  order == ScanOrder::kAscending ? rows().Scan(from, to, on_row)
-                                 : rows().WalkBack(from, to, on_row, nullptr);
+  Walk(from, to, order, Counting(prefix.size(), visit));
 }
 
 std::optional<Bytes> KeyReader::ScanMemberPage(BytesView key, MemberKind member, BytesView from,

@@ -49,6 +49,7 @@ class KeyReader : public Transaction {
 
  private:
   void Count(uint64_t rows, size_t bytes);
+  void Walk(BytesView from, BytesView to, ScanOrder order, const RowVisitor& visit);
   RowVisitor Counting(size_t prefix_bytes, const FieldVisitor& visit);
 
   std::function<void()> row_check_;

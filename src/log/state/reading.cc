@@ -4,6 +4,10 @@
 namespace harbor {
 namespace {
 
+// Some hundredths of a second's work.
+constexpr uint64_t kMostRowsOfShortRead = 1 << 16;
+constexpr size_t kBytesPerRow = 512;
+
 class SnapshotReading final : public Reading, private KeyReader {
  public:
   SnapshotReading(std::shared_ptr<const Snapshot> snapshot, LogTime time,
@@ -29,6 +33,13 @@ class SnapshotReading final : public Reading, private KeyReader {
   const Snapshot& rows() override { return snapshot_; }
   ReadAhead& base() override { return snapshot_; }
 
+  void AllowRows(uint64_t /*rows*/) override { rows_passed_ = 0; }
+  // A read that may be stopped has one of the few places for short ones.
+  void PassOver(uint64_t rows, size_t bytes) override {
+    rows_passed_ += rows + bytes / kBytesPerRow;
+    if (stop_after_ms_ && rows_passed_ > kMostRowsOfShortRead) throw NeedsThread();
+  }
+
   void SetString(BytesView, BytesView, Deadline) override { Refuse(); }
   void SetRange(BytesView, Key, size_t, BytesView) override { Refuse(); }
   bool Delete(BytesView) override { Refuse(); }
@@ -47,6 +58,7 @@ class SnapshotReading final : public Reading, private KeyReader {
   bool Changed(const KeyWatch&) override { Refuse(); }
 
   ReadAhead snapshot_;
+  uint64_t rows_passed_ = 0;
   mutable WallMs time_told_ = 0;
 };
 

@@ -1,0 +1,38 @@
+// Requests that would keep a log's turn for long.
+
+#include "testkit/fakes/session_fixture.h"
+
+namespace harbor::resp {
+namespace {
+
+using LongTurns = SessionTest;
+
+TEST_F(LongTurns, AWatchOfLongStringsTakesSeveralAndMissesNoKey) {
+  Caller& caller = Connect();
+  caller.Ask("SETRANGE b 16777215 v");
+  FakeLog& log = router.log(0);
+  log.manual = true;
+  caller.Send("WATCH b b b b b {b}last");
+  for (int turn = 0; turn < 3; ++turn) {
+    ASSERT_EQ(caller.Replies(), "");
+    log.RunNext();
+  }
+  log.manual = false;
+  EXPECT_EQ(caller.Ask("SET {b}last 1;MULTI;DEL b;EXEC"), "+OK +OK +OK +QUEUED *-1");
+}
+
+TEST_F(LongTurns, ATransactionEndsAtTheCommandThatPassesTheLimitOfAnEntry) {
+  // The last would fail with an error of its own.
+  EXPECT_THAT(Connect().Ask("MULTI;SETRANGE {b}1 16777215 v;SETRANGE {b}2 16777215 v;"
+                            "SETRANGE {b}3 16777216 v;EXEC"),
+              testing::EndsWith("over the limit of 32 MiB"));
+}
+
+TEST_F(LongTurns, ALongReadGivesUpItsPlaceAmongTheShortOnes) {
+  const auto reading = Reading::Create(router.store(0).rows, WallNow(), WallNow());
+  reading->transaction().CountWork(kMiB);
+  EXPECT_THROW(reading->transaction().CountWork(64 * kMiB), NeedsThread);
+}
+
+}  // namespace
+}  // namespace harbor::resp
