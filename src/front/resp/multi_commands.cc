@@ -33,9 +33,7 @@ class WatchJob final : public Job {
     transaction.AllowRows(UINT64_MAX);
   }
 
-  Duration time_taken() const override {
-    return watches.size() < keys_.size() ? kTurn : 0s;
-  }
+  Duration time_taken() const override { return watches.size() < keys_.size() ? kTurn : 0s; }
 
   void Foresee(std::vector<ReadHint>& hints) const override {
     for (const Bytes& key : keys_) {

@@ -107,7 +107,7 @@ void KeyReader::Walk(BytesView from, BytesView to, ScanOrder order, const RowVis
 void KeyReader::ScanFields(BytesView key, BytesView from, const FieldVisitor& visit) {
   const Bytes prefix = RowKey(RowKind::kField, key);
   Walk(RowKey(RowKind::kField, key, from), PrefixEnd(prefix), ScanOrder::kAscending,
-              Counting(prefix.size(), visit));
+       Counting(prefix.size(), visit));
 }
 
 void KeyReader::ScanMembers(BytesView key, const MemberRange& range, ScanOrder order,

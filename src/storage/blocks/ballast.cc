@@ -30,8 +30,12 @@ class Ballast::BorrowingFile final : public File {
   BorrowingFile(std::shared_ptr<Ballast> ballast, std::shared_ptr<File> file)
       : ballast_(std::move(ballast)), file_(std::move(file)) {}
 
-  void ReadOnto(Bytes& out, uint64_t offset, size_t size) override { file_->ReadOnto(out, offset, size); }
-  bool ReadCached(std::span<char> out, uint64_t offset) override { return file_->ReadCached(out, offset); }
+  void ReadOnto(Bytes& out, uint64_t offset, size_t size) override {
+    file_->ReadOnto(out, offset, size);
+  }
+  bool ReadCached(std::span<char> out, uint64_t offset) override {
+    return file_->ReadCached(out, offset);
+  }
   void Uncache() override { file_->Uncache(); }
   uint64_t Size() override { return file_->Size(); }
   void Sync() override { file_->Sync(); }

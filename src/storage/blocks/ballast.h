@@ -27,8 +27,12 @@ class Ballast final : public Disk, public std::enable_shared_from_this<Ballast> 
   void TakeBack();
 
   std::shared_ptr<File> Open(const std::string& path, bool create) override;
-  std::shared_ptr<File> OpenToRead(const std::string& path) override { return disk_->OpenToRead(path); }
-  std::shared_ptr<SyncedFile> OpenSynced(const std::string& path) override { return disk_->OpenSynced(path); }
+  std::shared_ptr<File> OpenToRead(const std::string& path) override {
+    return disk_->OpenToRead(path);
+  }
+  std::shared_ptr<SyncedFile> OpenSynced(const std::string& path) override {
+    return disk_->OpenSynced(path);
+  }
   void Allocate(const std::string& path, uint64_t bytes) override { disk_->Allocate(path, bytes); }
   void Remove(const std::string& path) override;
   void Rename(const std::string& from, const std::string& to) override;

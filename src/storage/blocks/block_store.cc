@@ -15,7 +15,8 @@ constexpr Duration kCountPatience = 200ms;
 }  // namespace
 
 Store::Store(std::shared_ptr<Disk> disk, Incarnation incarnation, const BlockStoreOptions& options)
-    : ballast_(std::make_shared<Ballast>(disk)), files_(std::make_shared<CopyFiles>(ballast_, options.extra_open_copies)),
+    : ballast_(std::make_shared<Ballast>(disk)),
+      files_(std::make_shared<CopyFiles>(ballast_, options.extra_open_copies)),
       writes_(disk),
       reads_(disk, writes_),
       cached_(std::move(disk)),

@@ -77,11 +77,12 @@ Task<> Store::Remove(std::vector<CopyId> ids) {
   }
   KnownLog& log = logs_[ids.front().log];
   const Mutex::Guard turn = co_await log.removing.Lock();
-  const std::vector<uint64_t> sizes = co_await scheduler_.Run(
-      Priority::kFlush, 0, [files = files_, ballast = ballast_, ids] {
-std::vector<uint64_t> removed = files->Remove(ids);
-ballast->TakeBack();
-return removed; });
+  const std::vector<uint64_t> sizes =
+      co_await scheduler_.Run(Priority::kFlush, 0, [files = files_, ballast = ballast_, ids] {
+        std::vector<uint64_t> removed = files->Remove(ids);
+        ballast->TakeBack();
+        return removed;
+      });
   for (size_t i = 0; i < ids.size(); ++i) {
     if (const auto copy = log.copies.extract(ids[i])) {
       space_.GiveBack(copy.mapped().stored);
