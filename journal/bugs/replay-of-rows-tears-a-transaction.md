@@ -11,9 +11,12 @@
 That sign is missing if later entries wrote every key of the trimmed transaction. Such an export is the same as one whose first positions were heartbeats. So new exports mark every entry, and in an unmarked log whose entries do not begin at the fork, a write that is left out blocks its slot. `--untrimmed` turns that off.
 Those writes are not joined, because 0.4.0 may have replayed some under their own marks. So a client's write during the command can still stop such a slot halfway.
 
-A model that tested the first fix found three more bugs. A key that both sites had written or deleted has no row, so its conflict was missed: now any write to the same hash tag is one. Keys that share only their slot do not count, or a busy primary would leave nothing to replay.
+A model that tested the first fix found three more bugs. A key that both sites had written or deleted has no row, so its conflict was missed: now any write to the same slot is one.
+At first only the same hash tag counted, since a busy primary leaves no slot unwritten. That still tore a transaction over two tags. Only the operator knows if there are any, so that rule now needs `--one-tag`.
 A rerun called what 0.4.0 had applied a conflict, and now looks for the single writes' marks too. And with no dating, a string that had expired hid the collection that followed it.
 
-**Test** `Replays.LeaveOutATrimmedWrite...`, `Replays.FindWhatWasReplayed...`, `Replays.MakeACollectionThatFollowed...`, `test_a_trimmed_transaction_that_later_entries_hide_is_left_out_whole`, `Replays.MakeAllThatATrimmedLogTellsOfASlotOrNothing`. `test_a_transaction_that_only_rows_tell_of_is_left_out_whole` and `test_random_lost_writes_of_every_type_are_replayed_once[both]` failed before.
+A key that had merely expired on the new primary then blocked its slot, as an uncertain row or as a write. But a row whose deadline has passed, and whose key is gone, needs no write whether it was lost or not. It is now trusted, and the removal of expired keys is no conflict.
 
-**Cost** One conflict or uncertain row leaves out its whole slot, even keys that share it by chance. A slot with over 16 MiB of lost values is unfit. A string that has expired on the new primary since the fork is such an uncertain row.
+**Test** `Replays.AreNotHeldUpByKeysThatHaveMerelyExpired`, `Replays.LeaveOutATrimmedWrite...`, `Replays.FindWhatWasReplayed...`, `Replays.MakeACollectionThatFollowed...`, `test_a_trimmed_transaction_that_later_entries_hide_is_left_out_whole`, `Replays.MakeAllThatATrimmedLogTellsOfASlotOrNothing`. `test_a_transaction_that_only_rows_tell_of_is_left_out_whole` and `test_random_lost_writes_of_every_type_are_replayed_once[both]` failed before.
+
+**Cost** One conflict or uncertain row leaves out its whole slot, even keys that share it by chance. A slot with over 16 MiB of lost values is unfit. On a busy primary, little of a trimmed export is applied without `--one-tag`.

@@ -5,6 +5,7 @@
 #include "core/base/checksum.h"
 #include "log/format/held_keys.h"
 #include "log/owner/past_entries.h"
+#include "log/state/clients_write.h"
 #include "log/state/slot_note.h"
 
 namespace harbor {
@@ -42,10 +43,11 @@ class ChangeScan {
   void Add(Entry entry) {
     ++found_.through.position;
     const std::vector<uint32_t>& sums = request_.key_sums;
+    const bool only_notes = request_.skips_expiries.value_or(false) && !IsClientsWrite(entry);
     bool is_inside = false;
     bool is_outside = false;
     while (const auto effect = TakeEffect(entry.effects)) {
-      if (!ShowsWrite(effect->kind)) continue;
+      if (only_notes ? !IsNote(effect->kind) : !ShowsWrite(effect->kind)) continue;
       if (const std::optional<uint16_t> slot = NotedSlot(*effect)) {
         found_.noted_slots.insert(*slot);
         is_inside |= !sums.empty();

@@ -40,7 +40,8 @@ struct ListChanges {
   // If there are any, only keys with one of these sorted CRC32Cs count, and the reply has their
   // entries in place of the keys.
   std::vector<uint32_t> key_sums;
-  HARBOR_FIELDS(log, span, filter, key_sums);
+  Added<bool> skips_expiries;  // The removal of a key that had expired does not count.
+  HARBOR_FIELDS(log, span, filter, key_sums, skips_expiries);
 };
 
 Task<KeyChanges> ListChangesOf(OpenLog& open_log, ListChanges request);

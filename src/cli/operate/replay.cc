@@ -8,14 +8,15 @@
 
 #include "cli/operate/change_feed.h"
 #include "cli/operate/lost_deadlines.h"
-#include "cli/operate/row_export.h"
 #include "cli/operate/slot_writes.h"
 #include "core/base/checksum.h"
 #include "core/base/hash_tag.h"
 #include "core/base/slots.h"
 #include "core/base/varint.h"
 #include "log/format/held_keys.h"
+#include "log/state/clients_write.h"
 #include "log/state/slot_note.h"
+#include "node/key_reads.h"
 
 namespace harbor {
 namespace {
@@ -54,7 +55,7 @@ class LogReplay {
                "line {} has a key that is not in log {} of {}, so it is another cluster's",
                writes_[i].lines.front(), Raw(log.id), primary.name());
         }
-        if (log.may_be_trimmed) by_tag_[Bytes(HashTagOf(key))].push_back(i);
+        if (log.may_be_trimmed) by_group_[GroupOf(key)].push_back(i);
         KeyWrites& of_key = keys_[key];
         of_key.writes.push_back(i);
         of_key.has_rows = writes_[i].is_rows;
@@ -159,7 +160,9 @@ class LogReplay {
     borrowers_ = ProlongDeadlines(writes_, -at_fork.Date());
     ListChanges request{log_.id, {*log_.fork}, *held};
     if (log_.may_be_trimmed) {
-      all_keys_.emplace(primary_, primary_, request, std::bind_front(&LogReplay::NoteTags, this));
+      ListChanges of_clients = request;
+      of_clients.skips_expiries = true;
+      all_keys_.emplace(primary_, primary_, of_clients, std::bind_front(&LogReplay::NoteGroups, this));
     }
     for (const auto& [key, writes] : keys_) {
       request.key_sums.push_back(Crc32c(key));
@@ -179,13 +182,18 @@ class LogReplay {
     co_await feed_->CatchUp();
   }
 
+  // One transaction's keys all have the same.
+  Bytes GroupOf(BytesView key) const {
+    return log_.keeps_to_tags ? Bytes(HashTagOf(key)) : std::to_string(SlotOf(key));
+  }
+
   // A trimmed transaction may have written a key that the export lacks, since both sites deleted or
   // wrote it.
-  void NoteTags(const KeyChanges& page) {
+  void NoteGroups(const KeyChanges& page) {
     for (const Bytes& key : page.keys) {
-      const auto tag = by_tag_.find(HashTagOf(key));
-      if (tag == by_tag_.end() || keys_.contains(key)) continue;
-      std::ranges::copy(std::exchange(tag->second, {}), std::back_inserter(conflicting_));
+      const auto group = by_group_.find(GroupOf(key));
+      if (group == by_group_.end() || keys_.contains(key)) continue;
+      std::ranges::copy(std::exchange(group->second, {}), std::back_inserter(conflicting_));
     }
   }
 
@@ -269,7 +277,7 @@ class LogReplay {
   Dating dating_;
   std::optional<ChangeFeed> feed_;
   std::optional<ChangeFeed> all_keys_;
-  std::map<Bytes, std::vector<size_t>, std::less<>> by_tag_;
+  std::map<Bytes, std::vector<size_t>, std::less<>> by_group_;
 };
 
 // Stands in for a trimmed log.
@@ -277,7 +285,7 @@ class JoinedLog {
  public:
   explicit JoinedLog(LostLog& original)
       : original_(original),
-        log_{.id = original.id, .fork = original.fork, .may_be_trimmed = true} {
+        log_{.id = original.id, .fork = original.fork, .may_be_trimmed = true, .keeps_to_tags = original.keeps_to_tags} {
     for (SlotWrite& write : JoinBySlot(original.writes)) {
       log_.writes.push_back(std::move(write.whole));
       parts_.push_back(std::move(write.parts));
@@ -304,6 +312,46 @@ class JoinedLog {
   std::vector<std::vector<size_t>> parts_;  // By write.
 };
 
+// An export is uncertain of a row that the primary lacks, if it may just have expired there. But if
+// it has expired and the key is gone, the same is true whether it was a lost write or not.
+Task<> TrustExpiredRows(Site& primary, LostLog& log) {
+  std::unordered_map<BytesView, Position> last;
+  std::deque<std::pair<LostWrite*, WallMs>> doubted;  // With its deadline's date.
+  for (LostWrite& write : log.writes) {
+    WallMs latest_ms = 0;
+    for (const ExportedEffect& effect : write.effects) {
+      last[effect.key] = std::max(last[effect.key], write.position);
+      if (!TraitsOf(effect.kind).Has(KindTraits::kDeadline)) continue;
+      latest_ms = std::max(latest_ms, effect.date_ms == 0 ? INT64_MAX : effect.date_ms);
+    }
+    if (write.is_rows && write.fate == Fate::kUncertain && latest_ms > 0 && latest_ms < INT64_MAX &&
+        last[write.effects[0].key] == write.position) {
+      doubted.emplace_back(&write, latest_ms);
+    }
+  }
+  if (doubted.empty() || !log.fork) co_return;
+  const LogDescription now = co_await primary.CallOwner(DescribeLog{log.id});
+  const Dating of_fork = Dating::Of(now.history.DatesAt(log.fork->position, 0));
+  while (!doubted.empty()) {
+    ReadKeyStates request{log.id};
+    for (size_t i = 0, bytes = 0; i < std::min(doubted.size(), kWritesPerCall) && bytes < kMiB; ++i) {
+      bytes += request.keys.emplace_back(doubted[i].first->effects[0].key).size();
+    }
+    const KeyStates found = co_await primary.CallOwner(std::move(request), ReadKeyStates::kCall);
+    LogTime time(found.now_ms);
+    time.gaps = found.gaps;
+    for (const KeyState& state : found.states) {
+      const auto [write, date_ms] = doubted.front();
+      doubted.pop_front();
+      const Dating dating = write->dating.value_or(of_fork);
+      const Deadline deadline(std::max<WallMs>(date_ms + dating.ahead_of_date_ms, 1), dating.gaps);
+      if (state.digest.type == KeyType::kNone && time.Judge(deadline) == LogTime::Fate::kExpired) {
+        write->fate = Fate::kPlanned;
+      }
+    }
+  }
+}
+
 // 0.4.0 joined nothing, so what it replayed has the marks of the single writes.
 Task<> FindReplayedUnjoined(Site& primary, LostLog& log) {
   LostLog trial = log;
@@ -322,6 +370,7 @@ Task<> Replay(Site& primary, std::span<LostLog> logs, std::function<bool()> proc
   std::deque<JoinedLog> joined;
   std::deque<LogReplay> replays;
   for (LostLog& log : logs) {
+    if (log.is_trimmed) co_await TrustExpiredRows(primary, log);
     replays.emplace_back(primary, log.is_trimmed ? joined.emplace_back(log).log() : log);
   }
   const auto plan = [&](size_t i) { return replays[i].Plan(); };

@@ -49,6 +49,7 @@ struct LostLog {
   bool is_trimmed = false;        // Its entries are not all of its lost writes. See JoinBySlot.
   // An export of 0.4.0 may not show that. A write that is withheld then blocks all of its slot.
   bool may_be_trimmed = false;
+  bool keeps_to_tags = false;  // By the operator's word, no write had keys of two hash tags.
 };
 
 // Gives a fate to each write that is not to be made, and writes nothing. Then, if `proceed` says

@@ -141,23 +141,6 @@ bool WasSent(const ForkedLog& log, BytesView key) {
 
 }  // namespace
 
-bool IsClientsWrite(const Entry& entry) {
-  std::set<BytesView> deleted;
-  std::set<BytesView> expired;
-  for (BytesView rest = entry.effects; const auto effect = TakeEffect(rest);) {
-    const EffectKind kind = effect->kind;
-    if ((kind == EffectKind::kDeleteDeadline && effect->due_ms <= entry.time_ms) ||
-        (kind == EffectKind::kPutLife && effect->deadline.IsReachedBy(entry.time_ms))) {
-      expired.insert(effect->key);
-    } else if (IsDelete(kind) && !IsBookkeeping(kind)) {
-      deleted.insert(effect->key);
-    } else if (!IsBookkeeping(kind)) {
-      return true;
-    }
-  }
-  return !std::ranges::includes(expired, deleted);
-}
-
 Task<> ExportRowsOfKey(Site& site, LogId log, Applied end, Bytes row_key, bool certain,
                        Export& out) {
   ListRows request{log, {}, ListRows::Detail::kValues, row_key, row_key + '\0'};
@@ -226,7 +209,7 @@ Task<uint64_t> ExportDifferingRows(RoleChange& change, Site& primary, ForkedLog 
                  log.ours.first, Counted::kExportedEntries);
   RowCursor theirs(primary, {log.id, filter}, log.fork, log.theirs.first, Counted::kAllEntries);
   uint64_t exported = 0;
-  const auto offer = [&](BytesView row_key, const Effect& effect) {
+  const auto offer = [&](BytesView row_key, const Effect& effect, bool they_have_row) {
     if (ours.written().Has(row_key)) return;
     // An unfinished seed's row may be from before the fork, and the primary's may have expired.
     // Our collection may have expired, while the primary gave its own a new deadline.
@@ -235,7 +218,7 @@ Task<uint64_t> ExportDifferingRows(RoleChange& change, Site& primary, ForkedLog 
     // Only a string vanishes without an entry. A hash's fields must not be applied without its
     // deadline.
     const bool may_have_vanished =
-        effect.kind == EffectKind::kPutString && effect.deadline.IsReachedBy(theirs.time_ms());
+        !they_have_row && effect.kind == EffectKind::kPutString && effect.deadline.IsReachedBy(theirs.time_ms());
     const bool certain = !may_be_expiry && log.fork_is_known && log.ours.whole &&
                          theirs.written().SurelyLacksKey(effect.key) && !may_have_vanished;
     out.AddRow(log.id, log.ours.end, effect, certain);
@@ -256,13 +239,13 @@ Task<uint64_t> ExportDifferingRows(RoleChange& change, Site& primary, ForkedLog 
       // We deleted it, unless the primary wrote it later or we were never sent it.
       const Effect deletion = EffectThatDeletes(RowOf(*their));
       if (!theirs.written().Has(their->key) && WasSent(log, deletion.key)) {
-        offer(their->key, deletion);
+        offer(their->key, deletion, true);
       }
       theirs.Advance();
       continue;
     }
     const bool both = their != nullptr && their->key == our->key;
-    if (!both || their->hash != our->hash) offer(our->key, EffectThatPuts(RowOf(*our)));
+    if (!both || their->hash != our->hash) offer(our->key, EffectThatPuts(RowOf(*our)), both);
     ours.Advance();
     if (both) theirs.Advance();
   }

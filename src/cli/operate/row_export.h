@@ -4,12 +4,10 @@
 
 #include "cli/operate/export.h"
 #include "cli/operate/role_change.h"
+#include "log/state/clients_write.h"
 #include "log/state/rows.h"
 
 namespace harbor {
-
-// False for a heartbeat, and for a primary's own removal of keys that had expired.
-bool IsClientsWrite(const Entry& entry);
 
 // Exports a string's row, or a hash's with its fields, if it exists in a log that stays at `end`.
 // It tries only once.

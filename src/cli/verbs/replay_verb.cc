@@ -37,6 +37,8 @@ class ReplayVerb : public Verb {
     app.add_flag("--dry-run", dry_run_, "Show the plan and change nothing");
     app.add_flag("--untrimmed", untrimmed_,
                  "State that an export of 0.4.0 is not from `rejoin --reseed`");
+    app.add_flag("--one-tag", one_tag_,
+                 "State that no command or transaction had keys of two hash tags");
     app.add_flag("--yes", yes_, "Confirm the plan");
   }
 
@@ -44,6 +46,7 @@ class ReplayVerb : public Verb {
     logs_ = ReadExport(export_path_);
     for (LostLog& log : logs_) {
       log.may_be_trimmed &= !untrimmed_;
+      log.keeps_to_tags = one_tag_;
     }
     Admin admin(path_);
     const bool writes = yes_ && !dry_run_;
@@ -100,6 +103,15 @@ class ReplayVerb : public Verb {
       fmt::print("Left out line {} ({}): {}\n", write->lines.front(), kFates[Raw(write->fate)].name,
                  KeysText(KeysOf(write->effects)));
     }
+    const auto conflicts_by_slot = [](const LostLog& log) {
+      return (log.is_trimmed || log.may_be_trimmed) && !log.keeps_to_tags &&
+             std::ranges::count(log.writes, Fate::kConflict, &LostWrite::fate) > 0;
+    };
+    if (std::ranges::any_of(logs_, conflicts_by_slot)) {
+      fmt::print(
+          "The export may lack keys of its transactions, so any write to a line's slot is a "
+          "conflict. If each transaction kept to one hash tag, add --one-tag.\n");
+    }
     if (!wrote) return;
     fmt::print("Applied {}, and left out {}.\n",
                CountText(Count(Fate::kApplied), "write", "writes"), CountText(withheld.size()));
@@ -124,6 +136,7 @@ class ReplayVerb : public Verb {
   bool json_ = false;
   bool dry_run_ = false;
   bool untrimmed_ = false;
+  bool one_tag_ = false;
   bool yes_ = false;
   std::vector<LostLog> logs_;
 };

@@ -1,7 +1,5 @@
 #include "cli/operate/replay.h"
 
-#include <gtest/gtest-spi.h>
-
 #include <nlohmann/json.hpp>
 
 #include "log/state/entry_json.h"
@@ -24,6 +22,10 @@ std::string Put(std::string_view key, std::string_view value) {
 std::string Header(int fields, WallMs expires_ms = 0) {
   return fmt::format(R"({{"op":"set_hash","key":"{{b}}h","field_count":{}{}}})", fields,
                      expires_ms == 0 ? "" : fmt::format(R"(,"expires_ms":{})", expires_ms));
+}
+
+std::string Session(WallMs expires_ms) {
+  return fmt::format(R"({{"op":"set","key":"{{b}}session","value":"","expires_ms":{}}})", expires_ms);
 }
 
 std::string Field(std::string_view name) {
@@ -302,6 +304,8 @@ TEST(Replays, LeaveOutATrimmedWriteIfThePrimaryHasWrittenAnyKeyOfItsTag) {
   after.Lose(Put("bob", "130")).is_rows = true;
   after.Set("alice", "70");
   EXPECT_EQ(after.Replay(), Fates{kConflict});
+  after.lost.keeps_to_tags = true;
+  EXPECT_EQ(after.Replay(), Fates{kConflict});
 }
 
 TEST(Replays, FindWhatWasReplayedOfATrimmedLogWithoutJoining) {
@@ -343,7 +347,7 @@ TEST(Replays, KeepAKeyHiddenThatALostRestoreHadOnlyBegun) {
 }
 
 // A trimmed transaction may have deleted that key, which leaves no row.
-TEST(OpenBug, AReplayOverlooksAKeyOfItsSlotThatHasAnotherTag) {
+TEST(Replays, LeaveOutATrimmedWriteIfThePrimaryHasWrittenAnotherTagOfItsSlot) {
   Aftermath after;
   after.lost.is_trimmed = true;
   after.Lose(Put("wallet", "50")).is_rows = true;
@@ -353,8 +357,45 @@ TEST(OpenBug, AReplayOverlooksAKeyOfItsSlotThatHasAnotherTag) {
   }
   after.Do(after.primary(), true,
            [&](Transaction& data) { data.SetString(std::to_string(card), "40", 0); });
-  const bool is_applied = after.Replay() == Fates{kApplied};
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_applied), "is_applied");
+  EXPECT_EQ(after.Replay(), Fates{kConflict});
+  after.lost.keeps_to_tags = true;
+  EXPECT_EQ(after.Replay(), Fates{kApplied});
+}
+
+TEST(Replays, AreNotHeldUpByKeysThatHaveMerelyExpired) {
+  Aftermath after;
+  WallMs date_ms = 0;
+  after.Do(after.primary(), true, [&](Transaction& data) {
+    const Deadline soon = data.time().After(1000);
+    date_ms = data.time().DateOf(soon);
+    data.SetString("{b}session", "", soon);
+    for (const BytesView key : {"{b}h", "{b}gone from both"}) {
+      data.SetField(key, "a", "");
+      data.SetExpiry(key, soon);
+    }
+  });
+  after.MarkFork();
+  after.lost.is_trimmed = true;
+  after.Lose(Put("wallet", "50")).is_rows = true;
+  for (const std::string& effects : {Session(date_ms), Header(1, date_ms) + "," + Field("a")}) {
+    LostWrite& row = after.Lose(effects);
+    row.is_rows = true;
+    row.fate = kUncertain;
+  }
+  after.RunFor(1min);
+  EXPECT_EQ(after.Replay(), Fates(3, kApplied));
+  EXPECT_EQ(after.Get("wallet") + after.Get("session") + after.Get("h"), "50nilnil");
+  EXPECT_EQ(after.Replay(), Fates(3, kPresent));
+}
+
+TEST(Replays, DeleteNoKeyByAnUncertainRowThatHasExpired) {
+  Aftermath after;
+  after.Set("session", "kept");
+  after.MarkFork();
+  after.lost.is_trimmed = true;
+  after.Lose(Session(5)).is_rows = true;
+  after.lost.writes[0].fate = kUncertain;
+  EXPECT_EQ(after.Replay(), Fates{kUncertain});
 }
 
 TEST(Replays, FollowAKeyOfATrimmedLogThatExpiresAndIsMadeAnew) {
