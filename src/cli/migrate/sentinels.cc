@@ -19,15 +19,33 @@ std::map<Bytes, Bytes> PairsOf(const load::Reply& reply) {
   return pairs;
 }
 
-// A Sentinel names its connections, subscribes and publishes, and is of use only with a replica.
-bool HasTracesOfSentinel(const ServerInfo& info) {
-  return info.Number("repl_backlog_active") == 1 && info.CallsOf("psync") > 0 &&
-         info.CallsOf("client|setname") > 0 && info.CallsOf("subscribe") > 0 &&
+// A Sentinel names its connections, subscribes and publishes, on the replicas too.
+bool HasCallsOfSentinel(const ServerInfo& info) {
+  return info.CallsOf("client|setname") > 0 && info.CallsOf("subscribe") > 0 &&
          info.CallsOf("publish") > 0;
 }
 
-bool SeemsAbandoned(const ServerInfo& info) {
-  return HasTracesOfSentinel(info) && info.ReplicaLines().empty();
+// It is of use only with a replica.
+bool HasTracesOfSentinel(const ServerInfo& info) {
+  return info.Number("repl_backlog_active") == 1 && info.CallsOf("psync") > 0 &&
+         HasCallsOfSentinel(info);
+}
+
+// A failover takes a replica away. If others stay, the traces may be those of an application that
+// uses Pub/Sub. But that has subscribers, and mostly on the primary alone.
+bool SeemsAbandoned(const ServerInfo& info, const load::Credentials& credentials) {
+  if (!HasTracesOfSentinel(info)) return false;
+  std::map<std::string, load::Command> questions;
+  for (const auto& [address, line] : info.ReplicaLines()) {
+    questions[address] = {"INFO", "commandstats"};
+  }
+  if (questions.empty()) return true;
+  if (info.CallsOf("psync") <= std::ssize(questions)) return false;
+  if (info.Number("pubsub_channels") + info.Number("pubsub_patterns") == 0) return true;
+  auto replies = Bystanders(credentials).Ask(questions);
+  return std::ranges::any_of(replies, [](auto& reply) {
+    return !reply.second.ok() || HasCallsOfSentinel(ServerInfo(reply.second->text));
+  });
 }
 
 }  // namespace
@@ -41,8 +59,11 @@ void Sentinels::Discover(const std::string& server) {
   // For a user that may not count them, any channel may be theirs.
   const size_t count = counted.IsError() ? std::min<int64_t>(info.Number("pubsub_channels"), 1)
                                          : counted.At(1).AsInteger();
-  hearsay_ = SeemsAbandoned(info) ? Hearsay::kGone : Hearsay::kUnwatched;
-  if (count > 0 && !counted.IsError()) hearsay_ = Hearsay::kSilence;
+  if (count > 0 && !counted.IsError()) {
+    hearsay_ = Hearsay::kSilence;
+  } else {
+    hearsay_ = SeemsAbandoned(info, source_) ? Hearsay::kGone : Hearsay::kUnwatched;
+  }
   if (count == 0 || (count <= questions_.size() && Ask())) return;
   const Bytes connection = client.Call(server, {"CLIENT", "INFO"}, kSourcePatience).text;
   Bytes subscribe;

@@ -12,8 +12,7 @@ class Sentinels {
     kNamed,     // As the primary.
     kNotNamed,  // They announce another address, or the import's user may not listen.
     kSilence,
-    kGone,  // None is connected, but the server has traces of one, and has lately lost its
-            // replicas.
+    kGone,  // None is connected, but the server has traces of one, and has lost a replica.
   };
 
   struct Verdict {
