@@ -92,6 +92,37 @@ def test_the_source_stays_closed_after_a_failover_or_a_restart(target, servers):
             call(server, "SET", "late", 1)
 
 
+def test_a_source_with_only_a_file_of_users_stays_closed(target, servers, tmp_path):
+    users = tmp_path / "users.acl"
+    users.write_text("user shop on nopass ~* -@all +get +set\n")
+    source = servers.start("redis", "--aclfile", users)
+    rights = call(source, "ACL", "LIST")
+    output = target.run(source, *CUTOVER)
+    assert is_closed(source) and call(source, "ACL", "LIST") == rights
+    servers.restart(source)
+    for user in ("default", "shop"):
+        with Connection(source, auth=[user, "any"]) as late:
+            late.call("GET", "late")
+            with pytest.raises(ReplyError, match="NOPERM"):
+                late.call("SET", "late", 1)
+    for command in output.split("send it too: ")[1].splitlines()[0].split(";"):
+        call(source, *command.split())
+    servers.restart(source)
+    assert call(source, "ACL", "LIST") == rights
+
+
+def test_a_closed_source_can_still_load_its_transactions(target, servers, tmp_path):
+    (tmp_path / "users.acl").touch()
+    source = servers.start("redis", "--aclfile", tmp_path / "users.acl", "--appendonly", "yes")
+    with Connection(source) as application:
+        for command in ("MULTI", "SET a 1", "SET b 1", "EXEC"):
+            application.call(*command.split())
+    target.run(source, *CUTOVER)
+    servers.restart(source)
+    wait_until(lambda: info(source, "loading") == "0")
+    assert call(source, "DBSIZE") == 2
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
                    reason="a server with no file keeps no setting")
 def test_a_source_with_no_file_stays_closed_after_a_restart(target, servers):
@@ -134,18 +165,40 @@ def test_a_replica_that_vanishes_with_its_sentinel_holds_a_cutover_up(target, se
     assert not is_closed(source.leader)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="it looks like any primary whose clients use Pub/Sub")
-def test_a_replaced_primary_that_kept_a_replica_is_not_closed(target, servers):
+@pytest.mark.parametrize("has_subscriber", [False, True])
+def test_a_replaced_primary_that_kept_a_replica_is_not_closed(target, servers, has_subscriber):
     source = Watched(servers)
     source.prepare()
+    kept = servers.start("redis", "--replica-priority", 0)
+    if has_subscriber:
+        make_replica(kept, of=source.leader)
+        call(kept, "ACL", "SETUSER", "default", "-slaveof", "-replicaof")
+        wait_until(lambda: b"cmdstat_subscribe" in call(kept, "INFO", "commandstats"))
+    traced = kept if has_subscriber else source.leader
+    wait_until(lambda: b"cmdstat_publish" in call(traced, "INFO", "commandstats"))
     call(source.leader, "ACL", "SETUSER", "default", "-slaveof", "-replicaof")
     source.promote()
     servers.kill(source.sentinel)
-    make_replica(servers.start("redis"), of=source.leader)
-    if "Cut over in" in target.run(source.leader, *CUTOVER, expect=None):
-        pytest.fail("the replaced primary was cut over")
-    target.run(source.leader, *CUTOVER, expect=1)
+    if not has_subscriber:
+        make_replica(kept, of=source.leader)
+    with Connection(source.leader) as application:
+        if has_subscriber:
+            application.call("SUBSCRIBE", "news")
+        target.launch(source.leader, *CUTOVER)
+        target.wait_for("out of touch with its Sentinels")
+        assert not is_closed(source.leader)
+
+
+def test_an_application_that_uses_pubsub_is_taken_for_no_sentinel(target, servers):
+    primary, replica = servers.start_with_replica("redis")
+    servers.kill(replica)
+    make_replica(servers.start("redis"), of=primary)
+    with Connection(primary) as application:
+        application.call("CLIENT", "SETNAME", "application")
+        application.call("SUBSCRIBE", "news")
+        call(primary, "PUBLISH", "news", "hello")
+        target.run(primary, *CUTOVER)
+    assert is_closed(primary)
 
 
 def test_the_operator_can_speak_for_sentinels_that_are_gone(target, servers):

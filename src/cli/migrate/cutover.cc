@@ -1,5 +1,7 @@
 #include "cli/migrate/cutover.h"
 
+#include <fmt/ranges.h>
+
 #include "cli/load/clock.h"
 #include "cli/migrate/write_gate.h"
 #include "front/status/words.h"
@@ -68,13 +70,7 @@ class Cutover {
         fmt::format("Cut over in {}. The source now refuses writes, so move the applications.\nTo "
                     "undo that, {}",
                     took, HowToReopen()));
-    const std::vector<std::string> unsaved = gate_.Save();
-    if (unsaved.size() < closed.size())
-      console_.say("Then send CONFIG REWRITE, since the setting has been saved.");
-    if (!unsaved.empty()) {
-      console_.say(fmt::format("{} cannot save the setting, and would take writes after a restart.",
-                               ListText(unsaved)));
-    }
+    Save();
     const std::set<std::string>& members = session_.succession().members();
     std::vector<std::string> open(members.begin(), members.end());
     std::erase_if(open,
@@ -82,6 +78,24 @@ class Cutover {
     if (!open.empty()) {
       console_.say(fmt::format("{} could not be closed, and would take writes after a failover.",
                                ListText(open)));
+    }
+  }
+
+  void Save() {
+    using enum SavedClosing::Place;
+    std::vector<std::string> unsaved;
+    bool has_rewritten = false;
+    for (const auto& [server, saved] : gate_.Save()) {
+      has_rewritten |= saved.place == kSettings;
+      if (saved.place == kNowhere) unsaved.push_back(server);
+      if (saved.place != kUsers) continue;
+      console_.say(fmt::format("The file of users of {} now lets none write, so send it too: {}; ACL SAVE",
+                               server, fmt::join(saved.undoing, "; ")));
+    }
+    if (has_rewritten) console_.say("Then send CONFIG REWRITE, since the setting has been saved.");
+    if (!unsaved.empty()) {
+      console_.say(fmt::format("{} cannot save the setting, and would take writes after a restart.",
+                               ListText(unsaved)));
     }
   }
 

@@ -168,13 +168,15 @@ std::map<std::string, load::Command> WriteGate::Reopen() {
   return owed;
 }
 
-std::vector<std::string> WriteGate::Save() {
-  Calls calls = StartOnEach([](Server& one) { one.Send({"CONFIG", "REWRITE"}); });
-  std::vector<std::string> unsaved;
-  for (size_t i = 0; i < calls.size(); ++i) {
-    if (!Succeeds(calls[i])) unsaved.push_back(servers_[i]->address);
+std::map<std::string, SavedClosing> WriteGate::Save() {
+  std::map<std::string, SavedClosing> saved;
+  for (const auto& server : servers_) {
+    saved.try_emplace(server->address);
   }
-  return unsaved;
+  Calls calls = StartOnEach(
+      [&saved](Server& one) { saved.at(one.address) = SaveClosing(one.client, one.address); });
+  std::ranges::for_each(calls, Succeeds);
+  return saved;
 }
 
 std::vector<std::string> WriteGate::addresses() const {

@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "cli/migrate/saved_closing.h"
 #include "cli/migrate/source.h"
 #include "cli/migrate/watchdog.h"
 
@@ -32,8 +33,8 @@ class WriteGate {
   // Undoes all of those, and yields the command that is still owed to each server that did not
   // obey.
   std::map<std::string, load::Command> Reopen();
-  // For a gate that is kept closed. Has the servers save the setting, and yields those that do not.
-  std::vector<std::string> Save();
+  // For a gate that is kept closed. Has each server save that, if it can.
+  std::map<std::string, SavedClosing> Save();
 
   // All that it closes.
   std::vector<std::string> addresses() const;
