@@ -6,8 +6,11 @@
 
 **Cause** Both objects lay side by side, and packs without a manifest are also what a killed run leaves.
 
-**Fix** Each round has a second seal in the folder `index`. That sorts first, so a copy that is made in order during a run still looks whole. Rounds of 0.4.0 have no such seal. If every object of the newest round is lost, nothing in the store can tell: it has the same bytes as before that run, and a restore may have no cluster to ask. With only the packs left, it has those of a run that was killed, which must restore.
+**Fix** Each round has a second seal in the folder `index`. That sorts first, so a copy that is made in order during a run still looks whole. Rounds of 0.4.0 have no such seal.
+If every object of the newest round is lost, the store has the same bytes as before that run. A model that reviewed this saw that each log's hold records how far the backup had come. So `verify -c` asks the cluster, and fails if the store ends earlier.
 
-**Test** `DamagedBackups.TheNewestManifestIsMissedThoughItsSealIsLostToo`, which failed before. `OpenBug.ABackupThatLostAllOfItsNewestRunPassesForAnOlderOne` is expected to fail.
+**What is left** With no cluster to ask, nothing can tell, and a restore must work without one. With only the packs left, the store has the bytes of a run that was killed, which must restore too.
+
+**Test** `DamagedBackups.TheNewestManifestIsMissedThoughItsSealIsLostToo`, which failed before, and `CoveredWrites.TheirSiteKnowsIfTheNewestRunIsLost`. `OpenBug.ABackupThatLostAllOfItsNewestRunPassesForAnOlderOne` asks no cluster, and is expected to fail.
 
 **Cost** One more empty object for each round.

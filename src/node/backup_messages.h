@@ -76,4 +76,20 @@ struct MoveHold {
   HARBOR_FIELDS(log, hold, after, backup_ms, replaced);
 };
 
+// How far a backup had come when it last moved its hold.
+struct HoldState {
+  Position after = 0;  // It may be that of a base which was only begun.
+  WallMs backup_ms = 0;
+  HARBOR_FIELDS(after, backup_ms);
+};
+
+struct ReadHolds {
+  static constexpr std::string_view kMethod = "backup.holds";
+  using Reply = std::vector<HoldState>;  // Of those that the log has.
+
+  LogId log{};
+  std::vector<uint64_t> holds;
+  HARBOR_FIELDS(log, holds);
+};
+
 }  // namespace harbor

@@ -143,6 +143,18 @@ Task<NewEntries> AnswerReadNewEntries(OpenLog& open_log, ReadNewEntries request)
   co_return found;
 }
 
+Task<ReadHolds::Reply> AnswerReadHolds(OpenLog& open_log, ReadHolds request) {
+  co_await open_log.ConfirmLast();
+  const auto& pins = open_log.state().past.pins;
+  ReadHolds::Reply found;
+  for (const uint64_t hold : request.holds) {
+    if (const auto pin = pins.find(HoldName(hold)); pin != pins.end()) {
+      found.push_back({pin->second.at.position, pin->second.backup_ms.value_or(0)});
+    }
+  }
+  co_return found;
+}
+
 Task<Empty> AnswerMoveHold(OpenLog& open_log, MoveHold request) {
   open_log.context.RequireWritable();
   const Pinning hold{HoldName(request.hold), request.after, request.backup_ms};

@@ -9,5 +9,6 @@ namespace harbor {
 Task<BaseRows> AnswerReadBase(OpenLog& open_log, ReadBase request);
 Task<NewEntries> AnswerReadNewEntries(OpenLog& open_log, ReadNewEntries request);
 Task<Empty> AnswerMoveHold(OpenLog& open_log, MoveHold request);
+Task<ReadHolds::Reply> AnswerReadHolds(OpenLog& open_log, ReadHolds request);
 
 }  // namespace harbor

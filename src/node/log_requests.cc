@@ -374,6 +374,7 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   HandleInLog(server, host, AnswerReadBase);
   HandleInLog(server, host, AnswerReadNewEntries);
   HandleInLog(server, host, AnswerMoveHold);
+  HandleInLog(server, host, AnswerReadHolds);
   HandleInLog(server, host, AnswerWriteKeyParts);
   HandleInLog(server, host, AnswerReadKeyDigests);
   HandleInLog(server, host, ListChangesOf);

@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "cli/objects/sha256.h"
+#include "core/base/checksum.h"
 #include "core/runtime/signal.h"
 
 namespace harbor {
@@ -90,6 +91,11 @@ Task<uint64_t> HoldOf(ObjectStore& store) {
     if (std::string first = (co_await ReadIndex(store)).id; !first.empty()) id = std::move(first);
   }
   co_return ShortSha256(store.place() + id);
+}
+
+Task<std::vector<uint64_t>> PossibleHoldsOf(ObjectStore& store) {
+  const BackupIndex index = co_await ReadIndex(store);
+  co_return std::vector<uint64_t>{ShortSha256(store.place() + index.id), Crc32c(store.url())};
 }
 
 }  // namespace harbor

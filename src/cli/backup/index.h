@@ -48,5 +48,7 @@ Task<> StoreCheck(ObjectStore& store, ChainId chain, uint64_t stamp);
 
 // Names the backup's hold on a cluster. Gives the backup an id, if it has none.
 Task<uint64_t> HoldOf(ObjectStore& store);
+// That name and the one that 0.4.0 gave it. It only reads.
+Task<std::vector<uint64_t>> PossibleHoldsOf(ObjectStore& store);
 
 }  // namespace harbor

@@ -3,6 +3,7 @@
 
 #include "cli/backup/agent.h"
 #include "cli/backup/check.h"
+#include "cli/backup/lost_rounds.h"
 #include "cli/backup/prune.h"
 #include "cli/backup/restore.h"
 #include "cli/objects/folder_store.h"
@@ -262,6 +263,9 @@ class BackupVerify : public BackupVerb {
   void Declare(CLI::App& app) override {
     DeclareStore(app, "url");
     DeclareLogs(app);
+    app.add_option("-c,--config", path_,
+                   "The file of the cluster that it is from, which knows how far it had come")
+        ->type_name("FILE");
   }
 
   int Run() override {
@@ -272,6 +276,10 @@ class BackupVerify : public BackupVerb {
     std::set<std::string> problems = Watch(VerifyBackup(*store, contents, range, progress()));
     const Overview overview(*store, contents);
     if (!overview.restorable()) problems.insert(overview.problem());
+    if (path_) {
+      Admin admin(*path_);
+      if (const auto lost = admin.Run(FindLostRounds(admin.site(), *store, range))) problems.insert(*lost);
+    }
     if (json()) {
       Json report = overview.AsJson();
       report["checked_bytes"] = progress().bytes;
@@ -286,6 +294,9 @@ class BackupVerify : public BackupVerb {
     }
     return problems.empty() ? kExitSuccess : kExitFailure;
   }
+
+ private:
+  std::optional<std::string> path_;
 };
 
 class BackupPrune : public BackupVerb {

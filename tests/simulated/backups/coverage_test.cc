@@ -2,6 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "cli/backup/lost_rounds.h"
 #include "cli/backup/round_writer.h"
 #include "core/base/checksum.h"
 #include "log/format/step_back.h"
@@ -164,7 +165,26 @@ TEST(CoveredWrites, TheEndsOfAStoppedStandbyStandInForAFurtherChainThatIsBroken)
   run.ExpectRestored(written);
 }
 
-// The store is then just what it was before that run.
+TEST(CoveredWrites, TheirSiteKnowsIfTheNewestRunIsLost) {
+  Backups run;
+  harbor::Site console = Backups::Console(run.dr());
+  const auto problem = [&] {
+    return run.Attempt(FindLostRounds(console, run.store, {0, run.plan().logs - 1}))->value_or("");
+  };
+  EXPECT_NE(problem().find("no record"), std::string::npos);
+  run.Must(run.BackUp());
+  const auto before = run.store.objects;
+  run.WriteToAll();
+  EXPECT_EQ(problem(), "");
+  run.Must(run.BackUp());
+  EXPECT_EQ(problem(), "");
+  run.store.objects = before;
+  EXPECT_TRUE(problem().starts_with("its newest rounds are lost"));
+  run.Must(run.BackUp());
+  EXPECT_EQ(problem(), "");
+}
+
+// With no cluster to ask. The store is then just what it was before that run.
 TEST(OpenBug, ABackupThatLostAllOfItsNewestRunPassesForAnOlderOne) {
   Backups run;
   run.Must(run.BackUp());

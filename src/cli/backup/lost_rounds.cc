@@ -1,0 +1,35 @@
+#include "cli/backup/lost_rounds.h"
+
+#include <algorithm>
+
+#include "node/backup_messages.h"
+
+namespace harbor {
+
+Task<std::optional<std::string>> FindLostRounds(Site& site, ObjectStore& store, LogRange logs) {
+  co_await site.Refresh();
+  RangeAmong(logs, site.settings().logs);
+  const std::vector<uint64_t> names = co_await PossibleHoldsOf(store);
+  const auto log_at = [logs](size_t i) { return static_cast<LogId>(logs.first + i); };
+  const auto ask = [&](size_t i) { return site.CallOwner(ReadHolds{log_at(i), names}); };
+  auto holds = co_await ForEach<ReadHolds::Reply>(logs.size(), Site::kParallel, ask);
+  // Only now, since an agent may be running.
+  BackupContents contents = co_await ReadContents(store);
+  bool has_any = false;
+  for (size_t i = 0; i < holds.size(); ++i) {
+    for (const HoldState& hold : *holds[i]) {
+      has_any = true;
+      const auto reaches = [&hold](const auto& chain) {
+        return chain.second.end.position >= hold.after || chain.second.end_date_ms >= hold.backup_ms;
+      };
+      if (hold.backup_ms == 0 || std::ranges::any_of(contents.chains[log_at(i)], reaches)) continue;
+      co_return fmt::format("its newest rounds are lost: {} has backed log {} up to position {}",
+                            site.name(), Raw(log_at(i)), hold.after);
+    }
+  }
+  if (has_any) co_return std::nullopt;
+  co_return fmt::format("{} has no record of a backup at this URL, so it cannot vouch for its end",
+                        site.name());
+}
+
+}  // namespace harbor
