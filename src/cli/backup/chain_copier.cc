@@ -124,8 +124,11 @@ Task<> ChainCopier::CopyBase(LogId log) {
   do {
     Chain chain = unfinished();
     const bool begins = chain.end.position == 0;
+    const Chain* furthest = FurthestOf(writer_.chains().at(log));
+    if (begins && furthest != nullptr) co_await EndIfGivenUp(log, *furthest);
     auto read =
         co_await Read(ReadBase{log, hold_, chain.base, bytes, SoFar(writer_.chains().at(log))});
+    if (!begins && !read.ok() && co_await EndIfGivenUp(log, chain)) co_return;
     if (!begins && read.Is(Fault::kNotFound)) co_return End(log, chain, read.error());
     SeedRows& piece = read->piece;
     if (begins && piece.history.TimesAt(piece.start.position).founder != writer_.source().founder) {
@@ -142,7 +145,11 @@ Task<> ChainCopier::CopyBase(LogId log) {
       chain.reign = ReignOf(piece.history.TimesAt(piece.start.position));
       chain.end = {piece.start.position, piece.follows_term};
       chain.end_date_ms = piece.history.TimesAt(chain.end.position).DateOf(piece.start.time_ms);
-      if (piece.level >= FormatLevel::kSafeguards) chain.dating = ChainDating{piece.start.time_ms};
+      if (piece.level >= FormatLevel::kSafeguards) {
+        const Term& term = piece.history.TimesAt(piece.start.position);
+        chain.dating =
+            ChainDating{piece.start.time_ms, {}, WritingTime::Of(term, piece.start.time_ms)};
+      }
     } else if (!IsAsItWas(log, chain)) {
       continue;
     }
@@ -160,6 +167,7 @@ Task<> ChainCopier::Grow(LogId log, RoundId began) {
     if (chain.stage != Stage::kGrowing || chain.end.position >= goal) break;
     const Instant asked_at = Now();
     auto read = co_await Read(ReadAfter(log, chain));
+    if (!read.ok() && co_await EndIfGivenUp(log, chain)) co_return;
     if (read.Is(Fault::kNotFound)) co_return End(log, chain, read.error());
     if (read->chunks.empty()) co_return NoteNothingNew(log, chain, asked_at);
     goal = std::min(goal, read->last);
@@ -197,6 +205,26 @@ Task<> ChainCopier::RequireNotOutranked(LogId log) {
   if (newest == nullptr || !foremost->Outranks(*newest)) co_return;
   auto read = co_await Read(ReadAfter(log, *foremost));
   if (!read.Is(Fault::kNotFound)) *read;
+}
+
+Task<bool> ChainCopier::EndIfGivenUp(LogId log, Chain chain) {
+  auto copy = co_await Read(DescribeLog{log});
+  if (!copy->whole) co_return false;
+  if (WasGivenUp(chain, copy->history, copy->end)) {
+    if (chain.stage == Stage::kEnded) co_return true;
+    End(log, chain, {Fault::kNotFound, fmt::format("log {}: entries were given up", Raw(log))});
+    co_return true;
+  }
+  const Chain own = EndingAt(copy->history.TimesAt(copy->end.position), copy->end);
+  const bool has_forked = own.end.position >= chain.end.position &&
+                          !copy->history.Has(chain.end.position, chain.end.term);
+  if (has_forked && copy->settings.TakesEntries() && own.reign == chain.reign &&
+      own.EndsBefore(chain)) {
+    Fail(Fault::kRefused,
+         "log {}: the backup has entries from after a loss that this copy lacks; rejoin it",
+         Raw(log));
+  }
+  co_return false;
 }
 
 Task<bool> ChainCopier::Judge(LogId log, Chain chain, const LogDescription& copy) {

@@ -55,12 +55,14 @@ Task<> ReadPrunings(ObjectStore& store, BackupContents& contents) {
   }
 }
 
-// An ended chain of the same reign may have entries that its site lost. It then ends at a later
-// position than the newer one, but at an earlier date.
+// A chain of the same reign may have entries that its site lost. It then ends at a later position
+// than another, but at an earlier time. Mere dates show that only of one that has ended.
 bool IsBehind(const Chain& newer, const Chain& older) {
   if (newer.Outranks(older) || older.Outranks(newer)) return older.Outranks(newer);
+  const bool are_timed = newer.dating && older.dating;
+  if (are_timed && older.EndsBefore(newer)) return false;
   const bool may_be_lost = older.stage == Chain::Stage::kEnded;
-  return newer.end.position < older.end.position &&
+  return (newer.end.position < older.end.position || (are_timed && newer.EndsBefore(older))) &&
          !(may_be_lost && newer.end_date_ms > older.end_date_ms);
 }
 

@@ -71,7 +71,9 @@ class DefaultSearch {
 
   bool Lacks(LogId log, const Chain& chain) const {
     if (moment_.empty() || chain.reign.Supersedes(reign())) return true;
-    return chain.reign == reign() && chain.end.position > moment_[Raw(log)].cut.point.position;
+    const auto& [trail, cut] = moment_[Raw(log)];
+    return chain.reign == reign() && chain.end.position > cut.point.position &&
+           !WasGivenUp(chain, trail->history, {cut.point.position, cut.kept.time_ms});
   }
 
   bool Lacks(const BackupContents& stop) const {
@@ -134,7 +136,11 @@ class DefaultSearch {
     then.has_one_witness = true;
     if (manifest.round.logs != logs_) co_await ReadChainsThrough(store_, manifest.round, then);
     const auto is_further = [&](LogId log) {
-      return RankOfEnd(*then.Furthest(log)) > RankOfEnd(*stop_->Furthest(log));
+      const Chain& own = *then.Furthest(log);
+      const Chain& known = *stop_->Furthest(log);
+      const bool is_given_up =
+          own.reign == known.reign && own.end.term != known.end.term && own.EndsBefore(known);
+      return RankOfEnd(own) > RankOfEnd(known) && !is_given_up;
     };
     if (!then.HasStopped()) co_return;
     if (!stop_ || std::ranges::any_of(std::views::keys(then.chains), is_further)) {

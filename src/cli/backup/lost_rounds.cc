@@ -20,7 +20,8 @@ Task<std::optional<std::string>> FindLostRounds(Site& site, ObjectStore& store, 
     for (const HoldState& hold : *holds[i]) {
       has_any = true;
       const auto reaches = [&hold](const auto& chain) {
-        return chain.second.end.position >= hold.after || chain.second.end_date_ms >= hold.backup_ms;
+        return chain.second.end.position >= hold.after ||
+               chain.second.end_date_ms >= hold.backup_ms;
       };
       if (hold.backup_ms == 0 || std::ranges::any_of(contents.chains[log_at(i)], reaches)) continue;
       co_return fmt::format("its newest rounds are lost: {} has backed log {} up to position {}",

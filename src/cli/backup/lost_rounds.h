@@ -1,7 +1,7 @@
 #pragma once
 
-// A store that has lost all of its newest rounds is just what it was before them. But an agent moves
-// each log's hold only after a round is stored, so the cluster knows better.
+// A store that has lost all of its newest rounds is just what it was before them. But an agent
+// moves each log's hold only after a round is stored, so the cluster knows better.
 
 #include "cli/backup/contents.h"
 #include "cli/operate/site.h"

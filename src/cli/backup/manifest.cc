@@ -84,10 +84,40 @@ void Chain::Reach(const Term& term, Applied last) {
                              (redated_ms > end_date_ms + kDateSlackMs && !follows_outage);
     if (has_stepped && IsWhole()) dating->steps.push_back({end_date_ms, redated_ms});
     dating->end_ms = last.time_ms;
+    dating->of_end = WritingTime::Of(term, last.time_ms);
   }
   end = {last.position, term.id};
   end_date_ms = term.DateOf(last.time_ms);
   reign = ReignOf(term);
+}
+
+bool WritingTime::IsBefore(const WritingTime& other) const {
+  return base.IsSameAs(other.base) ? steady_ms + Chain::kMarginMs < other.steady_ms
+                                   : base.IsBefore(other.base);
+}
+
+bool Chain::EndsBefore(const Chain& other) const {
+  if (dating && dating->of_end && other.dating && other.dating->of_end) {
+    return dating->of_end->IsBefore(*other.dating->of_end);
+  }
+  return end_date_ms + kMarginMs < other.end_date_ms;
+}
+
+Chain EndingAt(const Term& term, Applied last) {
+  Chain chain{.dating = ChainDating()};
+  chain.Reach(term, last);
+  return chain;
+}
+
+bool WasGivenUp(const Chain& chain, const History& history, Applied last) {
+  const Chain now = EndingAt(history.TimesAt(last.position), last);
+  const auto follows_loss = [&](const Term& term) {
+    return term.first <= std::min(chain.end.position, last.position) &&
+           history.HasLossAfter(term.first - 1);
+  };
+  return now.reign == chain.reign && chain.EndsBefore(now) &&
+         !history.Has(chain.end.position, chain.end.term) &&
+         std::ranges::any_of(history.terms, follows_loss);
 }
 
 bool Chain::Outranks(const Chain& other) const {

@@ -59,6 +59,19 @@ struct DateSpan {
   WallMs through_ms = 0;
 };
 
+// When an entry was written. That orders the forks of one reign, which positions do not: a primary
+// that has accepted a loss uses them again.
+struct WritingTime {
+  TimeBase base;
+  WallMs steady_ms = 0;
+
+  static WritingTime Of(const Term& term, WallMs time_ms) {
+    return {term.base, time_ms - term.lead_ms};
+  }
+  bool IsBefore(const WritingTime& other) const;
+  HARBOR_FIELDS(base, steady_ms);
+};
+
 // Invariant: a chain that has this claims no date that its clocks skipped, and hides none that they
 // showed before they were set back.
 struct ChainDating {
@@ -71,7 +84,8 @@ struct ChainDating {
 
   WallMs end_ms = 0;        // The log's time at the chain's end.
   std::vector<Step> steps;  // Since it was whole.
-  HARBOR_FIELDS(end_ms, steps);
+  std::optional<WritingTime> of_end;
+  HARBOR_FIELDS(end_ms, steps, of_end);
 };
 
 struct Chain {
@@ -100,11 +114,19 @@ struct Chain {
   std::vector<DateSpan> Spans() const;
   // Moves its end over entries of one term.
   void Reach(const Term& term, Applied last);
+  // Whether its last entry was surely written before that of another of its reign. Dates decide
+  // unless both have a dating.
+  bool EndsBefore(const Chain& other) const;
   // Whether it is of a later reign, or of the same and has more keys.
   bool Outranks(const Chain& other) const;
   HARBOR_FIELDS(began, latest, stage, base, end, end_date_ms, is_still, bytes, level, reign,
                 dating);
 };
+
+// A chain that has only its end, to compare others with.
+Chain EndingAt(const Term& term, Applied last);
+// Whether the chain ends in entries that were given up before `last`, in a log with this history.
+bool WasGivenUp(const Chain& chain, const History& history, Applied last);
 
 inline auto RankOfEnd(const Chain& chain) {
   return std::tuple(chain.reign.Rank(), chain.end.position);

@@ -89,8 +89,9 @@ class Cutover {
       has_rewritten |= saved.place == kSettings;
       if (saved.place == kNowhere) unsaved.push_back(server);
       if (saved.place != kUsers) continue;
-      console_.say(fmt::format("The file of users of {} now lets none write, so send it too: {}; ACL SAVE",
-                               server, fmt::join(saved.undoing, "; ")));
+      console_.say(
+          fmt::format("The file of users of {} now lets none write, so send it too: {}; ACL SAVE",
+                      server, fmt::join(saved.undoing, "; ")));
     }
     if (has_rewritten) console_.say("Then send CONFIG REWRITE, since the setting has been saved.");
     if (!unsaved.empty()) {

@@ -42,7 +42,8 @@ SavedClosing SaveUsersAsReaders(load::Client& client, const std::string& server)
   load::AppendCommand(taking, {"ACL", "SAVE"});
   load::AppendCommand(giving, {"EXEC"});
   Demand(client, server, {"MULTI"});
-  const auto sent = client.Send(server, taking + giving, 2 * users.items.size() + 2, kSourcePatience);
+  const auto sent =
+      client.Send(server, taking + giving, 2 * users.items.size() + 2, kSourcePatience);
   if (sent.failure) throw Error(*sent.failure);
   const load::Reply& outcome = sent.replies.back();
   if (outcome.IsError() || std::ranges::any_of(outcome.items, &load::Reply::IsError)) return {};
@@ -52,7 +53,8 @@ SavedClosing SaveUsersAsReaders(load::Client& client, const std::string& server)
 }  // namespace
 
 SavedClosing SaveClosing(load::Client& client, const std::string& server) {
-  if (!client.Call(server, {"CONFIG", "REWRITE"}, kSourcePatience).IsError()) return {Place::kSettings};
+  if (!client.Call(server, {"CONFIG", "REWRITE"}, kSourcePatience).IsError())
+    return {Place::kSettings};
   return SaveUsersAsReaders(client, server);
 }
 

@@ -162,7 +162,8 @@ class LogReplay {
     if (log_.may_be_trimmed) {
       ListChanges of_clients = request;
       of_clients.skips_expiries = true;
-      all_keys_.emplace(primary_, primary_, of_clients, std::bind_front(&LogReplay::NoteGroups, this));
+      all_keys_.emplace(primary_, primary_, of_clients,
+                        std::bind_front(&LogReplay::NoteGroups, this));
     }
     for (const auto& [key, writes] : keys_) {
       request.key_sums.push_back(Crc32c(key));
@@ -285,7 +286,10 @@ class JoinedLog {
  public:
   explicit JoinedLog(LostLog& original)
       : original_(original),
-        log_{.id = original.id, .fork = original.fork, .may_be_trimmed = true, .keeps_to_tags = original.keeps_to_tags} {
+        log_{.id = original.id,
+             .fork = original.fork,
+             .may_be_trimmed = true,
+             .keeps_to_tags = original.keeps_to_tags} {
     for (SlotWrite& write : JoinBySlot(original.writes)) {
       log_.writes.push_back(std::move(write.whole));
       parts_.push_back(std::move(write.parts));
@@ -334,7 +338,8 @@ Task<> TrustExpiredRows(Site& primary, LostLog& log) {
   const Dating of_fork = Dating::Of(now.history.DatesAt(log.fork->position, 0));
   while (!doubted.empty()) {
     ReadKeyStates request{log.id};
-    for (size_t i = 0, bytes = 0; i < std::min(doubted.size(), kWritesPerCall) && bytes < kMiB; ++i) {
+    for (size_t i = 0, bytes = 0; i < std::min(doubted.size(), kWritesPerCall) && bytes < kMiB;
+         ++i) {
       bytes += request.keys.emplace_back(doubted[i].first->effects[0].key).size();
     }
     const KeyStates found = co_await primary.CallOwner(std::move(request), ReadKeyStates::kCall);

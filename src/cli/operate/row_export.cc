@@ -217,8 +217,8 @@ Task<uint64_t> ExportDifferingRows(RoleChange& change, Site& primary, ForkedLog 
                                theirs.written().Has(RowKey(RowKind::kHash, effect.key));
     // Only a string vanishes without an entry. A hash's fields must not be applied without its
     // deadline.
-    const bool may_have_vanished =
-        !they_have_row && effect.kind == EffectKind::kPutString && effect.deadline.IsReachedBy(theirs.time_ms());
+    const bool may_have_vanished = !they_have_row && effect.kind == EffectKind::kPutString &&
+                                   effect.deadline.IsReachedBy(theirs.time_ms());
     const bool certain = !may_be_expiry && log.fork_is_known && log.ours.whole &&
                          theirs.written().SurelyLacksKey(effect.key) && !may_have_vanished;
     out.AddRow(log.id, log.ours.end, effect, certain);

@@ -278,7 +278,8 @@ class BackupVerify : public BackupVerb {
     if (!overview.restorable()) problems.insert(overview.problem());
     if (path_) {
       Admin admin(*path_);
-      if (const auto lost = admin.Run(FindLostRounds(admin.site(), *store, range))) problems.insert(*lost);
+      if (const auto lost = admin.Run(FindLostRounds(admin.site(), *store, range)))
+        problems.insert(*lost);
     }
     if (json()) {
       Json report = overview.AsJson();

@@ -25,7 +25,8 @@ std::string Header(int fields, WallMs expires_ms = 0) {
 }
 
 std::string Session(WallMs expires_ms) {
-  return fmt::format(R"({{"op":"set","key":"{{b}}session","value":"","expires_ms":{}}})", expires_ms);
+  return fmt::format(R"({{"op":"set","key":"{{b}}session","value":"","expires_ms":{}}})",
+                     expires_ms);
 }
 
 std::string Field(std::string_view name) {

@@ -1,0 +1,62 @@
+// A primary that accepts a loss forks within its reign. Its backup follows the newer fork.
+
+#include "testkit/simulator/backup_fixture.h"
+#include "testkit/simulator/lost_extents.h"
+
+namespace harbor::simulate {
+namespace {
+
+class GivenUpEntries : public testing::TestWithParam<FormatLevel> {
+ protected:
+  static Plan PlanAt(FormatLevel level) {
+    Plan plan = InOwnStripes(WithNewSite());
+    plan.ceiling = level;
+    return plan;
+  }
+
+  // DR keeps all of the log that the primary loses, and so does the backup.
+  GivenUpEntries() {
+    run.WriteToAll(300);
+    run.world().fabric().Cut("primary", "dr");
+    run.RunFor(5s);
+    run.Must(run.BackUp());
+    Lose(run.primary(), StateOf(run, run.primary()).open->id);
+    run.primary().ledger(Pasts::kLog).Fork(Epoch{}, 0);
+    *Accept(run, run.primary(), Pasts::kLog, AcceptedLoss::kWholeLog);
+    run.Do(run.primary(), true, [](Transaction& data) { data.SetString(Pasts::kKey, "new", 0); });
+  }
+
+  void ExpectNewForkRestored() {
+    run.ExpectEntriesOf(run.primary());
+    run.Must(run.Restore());
+    EXPECT_EQ(run.ValueAt(run.fresh()), "new");
+  }
+
+  Backups run{PlanAt(GetParam())};
+};
+
+INSTANTIATE_TEST_SUITE_P(Levels, GivenUpEntries,
+                         testing::Values(FormatLevel{2}, FormatLevel::kSafeguards));
+
+TEST_P(GivenUpEntries, DoNotWinBecauseAllLogsOnceStoodStillThere) {
+  run.Must(run.BackUpFrom(run.primary()));
+  ExpectNewForkRestored();
+}
+
+TEST_P(GivenUpEntries, AStandbyThatKeepsThemDoesNotSetTheBackupBack) {
+  run.Must(run.BackUpFrom(run.primary()));
+  EXPECT_TRUE(run.Attempt(run.BackUp()).Is(Fault::kRefused));
+  EXPECT_TRUE(run.Attempt(run.BackUp({.new_base_after = 0s})).Is(Fault::kRefused));
+  ExpectNewForkRestored();
+}
+
+TEST_P(GivenUpEntries, AStandbyThatHasDroppedThemTakesNewBases) {
+  run.world().fabric().Heal();
+  run.Must(run.verbs.Rejoin(run.dr(), run.primary(), /*reseed=*/true));
+  run.RunFor(5s);
+  ASSERT_TRUE(run.Attempt(run.BackUp()).ok());
+  ExpectNewForkRestored();
+}
+
+}  // namespace
+}  // namespace harbor::simulate
