@@ -6,7 +6,7 @@ import socket
 import pytest
 
 from harness import Connection, ReplyError, wait_until
-from harness.failovers import Watched
+from harness.failovers import Watched, succeeds
 from harness.imports import CUTOVER, follow, is_closed
 from harness.sources import call, info, make_replica
 
@@ -94,7 +94,7 @@ def test_the_source_stays_closed_after_a_failover_or_a_restart(target, servers):
 
 def test_a_source_with_only_a_file_of_users_stays_closed(target, servers, tmp_path):
     users = tmp_path / "users.acl"
-    users.write_text("user shop on nopass ~* -@all +get +set\n")
+    users.write_text("user shop on nopass ~* +@all -flushall\n")
     source = servers.start("redis", "--aclfile", users)
     rights = call(source, "ACL", "LIST")
     output = target.run(source, *CUTOVER)
@@ -177,7 +177,9 @@ def test_a_replaced_primary_that_kept_a_replica_is_not_closed(target, servers, h
     traced = kept if has_subscriber else source.leader
     wait_until(lambda: b"cmdstat_publish" in call(traced, "INFO", "commandstats"))
     call(source.leader, "ACL", "SETUSER", "default", "-slaveof", "-replicaof")
-    source.promote()
+    wait_until(lambda: succeeds(source.sentinel, "SENTINEL", "FAILOVER", "main"))
+    wait_until(lambda: call(source.sentinel, "SENTINEL", "GET-MASTER-ADDR-BY-NAME", "main")
+               == source.replica.encode().split(b":"))
     servers.kill(source.sentinel)
     if not has_subscriber:
         make_replica(kept, of=source.leader)
