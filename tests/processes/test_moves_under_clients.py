@@ -49,6 +49,15 @@ FAULTS = {"drain": lambda site, name: site.run("nodes", "drain", name),
 
 @pytest.mark.parametrize("fault", FAULTS)
 def test_ioredis_overdraws_no_account_whose_watch_it_has_left_behind(site, fault):
+    debit_across(site, fault)
+
+
+@pytest.mark.parametrize("fault", ["drain", "kill"])
+def test_ioredis_overdraws_no_account_by_watching_a_second_key(site, fault):
+    debit_across(site, fault, watches_more=True)
+
+
+def debit_across(site, fault, watches_more=False):
     owner = owners(site)[slot_of("account") * 8 // 16384]
     bystander = next(address for name, address in nodes(site).items() if name != owner)
     program = ["timeout", "120", "node", ROOT / "tests/processes/clients/io_redis_watch.js"]
@@ -65,6 +74,8 @@ def test_ioredis_overdraws_no_account_whose_watch_it_has_left_behind(site, fault
         client = site.client()
         client.call("SET", "account", 0)
         step("refresh")
+        if watches_more:
+            assert step("watch_limit") == "OK"
         step("debit")
         assert client.call("GET", "account") == b"0"
         client.call("SET", "account", 100)

@@ -26,6 +26,7 @@ struct Watching {
   std::optional<uint16_t> slot;
   // A key could not be watched, or its log has moved, so it counts as changed.
   bool failed = false;
+  bool is_passed_on = false;  // So no other connection may adopt it. See StrayWatches.
   size_t bytes = 0;
   std::vector<std::shared_ptr<KeyWatch>> watches;
 
@@ -63,6 +64,7 @@ struct Client {
   std::string library_version;
   std::optional<OpenMulti> multi;
   Watching watching;
+  bool has_adopted = false;  // A stray watch, so its next try adopts none.
   WatchedSlots watched_slots{node.jobs->lost_watches, node.watch_copies};
   std::map<uint64_t, ListedTerms> listed;  // By log.
   // Set once the wait before the one that is starting has ended.

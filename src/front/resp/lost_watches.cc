@@ -1,5 +1,11 @@
 #include "front/resp/lost_watches.h"
 
+#include <algorithm>
+#include <ranges>
+
+#include "core/base/checksum.h"
+#include "log/state/watch_table.h"
+
 namespace harbor::resp {
 namespace {
 
@@ -8,21 +14,93 @@ constexpr size_t kMostWatches = 16'384;
 
 }  // namespace
 
+uint32_t SumOfCommands(const RequestList& commands) {
+  uint64_t sum = 0;
+  std::vector<BytesView> scratch;
+  for (const RequestList::Request& request : commands.requests()) {
+    if (request.command == nullptr) continue;
+    for (const BytesView arg : commands.ArgsOf(request, scratch)) {
+      sum = Mix(sum ^ Crc32c(arg));
+    }
+  }
+  return sum;
+}
+
+std::set<uint32_t> KeysNamedBy(const RequestList& commands) {
+  std::set<uint32_t> keys;
+  std::vector<BytesView> scratch;
+  for (const RequestList::Request& request : commands.requests()) {
+    if (request.command == nullptr) continue;
+    request.command->ForEachKey(commands.ArgsOf(request, scratch),
+                                [&keys](BytesView key) { keys.insert(Crc32c(key)); });
+  }
+  return keys;
+}
+
+std::set<uint32_t> KeysWatchedBy(const Multi& multi) {
+  std::set<uint32_t> keys;
+  for (const auto& watch : multi.watches) {
+    keys.insert(Crc32c(watch->key));
+  }
+  return keys;
+}
+
 void LostWatches::Note(const LostWatch& watch) {
   const std::lock_guard lock(mutex_);
-  if (kept_.size() == kMostWatches && !kept_.contains(KeyOf(watch))) return;
+  // Some libraries end every connection with a reset.
+  const size_t most = watch.commands ? kMostWatches / 4 : kMostWatches;
+  if (kept_.size() >= most && !kept_.contains(KeyOf(watch))) return;
   Kept& kept = kept_.try_emplace(KeyOf(watch), Kept{watch, Now()}).first->second;
   if (watch.settled && !kept.watch.settled) kept = {watch, kept.noted_at};
   noted_.Notify();
 }
 
-bool LostWatches::Take(uint64_t sender, uint16_t slot) {
+bool LostWatches::Stop(const Multi& multi) {
+  if (!multi.commands.writes() || !HasAny(multi.sender, multi.slot)) return false;
+  const std::set<uint32_t> watched = KeysWatchedBy(multi);
+  const std::set<uint32_t> named = KeysNamedBy(multi.commands);
+  const uint32_t sum = SumOfCommands(multi.commands);
+
   const std::lock_guard lock(mutex_);
-  const auto end = kept_.upper_bound({sender, slot, UINT64_MAX});
-  for (auto one = kept_.lower_bound({sender, slot, 0}); one != end; ++one) {
-    if (!std::exchange(one->second.watch.settled, true)) return true;
+  const auto own =
+      std::ranges::subrange(kept_.lower_bound({multi.sender, multi.slot, 0}),
+                            kept_.upper_bound({multi.sender, multi.slot, UINT64_MAX})) |
+      std::views::values;
+  // A program that repeats it after the error means it.
+  const bool may_be_resent =
+      watched.empty() && std::ranges::none_of(own, [&](const Kept& kept) {
+        return kept.watch.commands == sum && kept.stopped_client == multi.client;
+      });
+  for (Kept& kept : own) {
+    LostWatch& watch = kept.watch;
+    if (watch.settled || (watch.commands && !(may_be_resent && watch.commands == sum))) continue;
+    if (std::ranges::all_of(watch.keys, [&](uint32_t key) { return watched.contains(key); }))
+      continue;
+    const bool is_near = watch.commands || std::ranges::any_of(watch.keys, [&](uint32_t key) {
+                           return named.contains(key);
+                         });
+    const size_t kind = 2 * size_t{is_near} + size_t{watched.empty()};
+    if (kept.stopped_kinds.test(kind)) continue;
+    kept.stopped_kinds.set(kind);
+    kept.stopped_client = multi.client;
+    watch.settled = is_near && watched.empty();
+    return true;
   }
   return false;
+}
+
+bool LostWatches::HasAny(uint64_t sender, uint16_t slot) const {
+  const std::lock_guard lock(mutex_);
+  return kept_.lower_bound({sender, slot, 0}) != kept_.upper_bound({sender, slot, UINT64_MAX});
+}
+
+std::vector<LostWatch> LostWatches::Unsettled() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<LostWatch> watches;
+  for (const auto& [key, kept] : kept_) {
+    if (!kept.watch.settled) watches.push_back(kept.watch);
+  }
+  return watches;
 }
 
 std::map<NodeId, std::vector<LostWatch>> LostWatches::Untold(

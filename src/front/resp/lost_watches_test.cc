@@ -1,7 +1,5 @@
 // A transaction does not run unchecked because its watch was lost on the way.
 
-#include <gtest/gtest-spi.h>
-
 #include "testkit/fakes/session_fixture.h"
 
 namespace harbor::resp {
@@ -66,7 +64,7 @@ TEST_F(LostWatchesTest, AClientThatHangsUpOnARequestLosesItsWatch) {
 }
 
 TEST_F(LostWatchesTest, AWatchThatItsClientEndedStopsNothing) {
-  for (const std::string end : {"UNWATCH", "MULTI;DISCARD", "RESET", "QUIT", "MULTI;INCR b;EXEC"}) {
+  for (const std::string end : {"UNWATCH", "MULTI;DISCARD", "RESET", "QUIT", "MULTI;DECR b;EXEC"}) {
     Caller(world, node()).Ask("WATCH b;" + end);
     EXPECT_FALSE(IsRefused(node())) << end;
   }
@@ -103,14 +101,96 @@ TEST_F(LostWatchesTest, TheHeirHearsIfTheTransactionStayedWithItsWatch) {
   EXPECT_FALSE(IsRefused(heir));
 }
 
-using OpenBugOfWatches = LostWatchesTest;
+TEST_F(LostWatchesTest, ASecondWatchHidesNoLostOne) {
+  watcher->Ask("WATCH b");
+  MoveToHeir();
+  for (const char* end : {"*-1", "*1 :-1"}) {
+    EXPECT_THAT(Caller(world, heir).Ask("WATCH {b}limit;MULTI;DECR b;EXEC"),
+                testing::EndsWith(end));
+  }
+}
 
-TEST_F(OpenBugOfWatches, ASecondWatchHidesALostOne) {
+TEST_F(LostWatchesTest, TransactionsOfOtherKindsDoNotUseItUp) {
   watcher->Ask("WATCH b");
   watcher.reset();
-  Connect().Ask("SET b 0");
-  const std::string reply = Connect().Ask("WATCH {b}limit;MULTI;DECR b;EXEC");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(reply, testing::EndsWith("*-1")), "*1 :-1");
+  for (const bool is_first : {true, false}) {
+    EXPECT_EQ(IsRefused(node(), "MULTI;INCR {b}other;EXEC"), is_first);
+    EXPECT_EQ(Connect().Ask("WATCH {b}x;MULTI;INCR {b}x;EXEC").ends_with("*-1"), is_first);
+  }
+  EXPECT_TRUE(IsRefused(node()));
+}
+
+TEST_F(LostWatchesTest, AResetAfterTheReplyStopsOnlyTheSameTransactionAndOnlyOnce) {
+  for (int i = 0; i < 3; ++i) {
+    Caller(world, node()).Ask("WATCH b;MULTI;INCR b;EXEC");
+  }
+  EXPECT_FALSE(IsRefused(node(), "MULTI;INCRBY b 1;EXEC"));
+  Caller& again = Connect();
+  EXPECT_THAT(again.Ask("MULTI;INCR b;EXEC"), testing::HasSubstr("-EXECABORT"));
+  EXPECT_EQ(again.Ask("MULTI;INCR b;EXEC"), "+OK +QUEUED *1 :5");
+  EXPECT_TRUE(IsRefused(node()));
+}
+
+// Its parameter says whether the watcher's connection is closed, or only silent.
+class StrayWatchesTest : public LostWatchesTest, public testing::WithParamInterface<bool> {
+ protected:
+  void Stray() {
+    Caller& caller = Connect();
+    caller.Ask("WATCH b");
+    if (GetParam()) caller.session().NoteHangUp();
+  }
+
+  bool IsRefusedAfterAChange() {
+    Stray();
+    Connect().Ask("INCR b");
+    Caller& caller = Connect();
+    caller.Send("MULTI;INCR b;EXEC;PING");
+    world.RunFor(2 * StrayWatches::kSilence);
+    const std::string replies = caller.Replies();
+    EXPECT_THAT(replies, testing::EndsWith("+PONG"));
+    return replies.find("-EXECABORT a WATCH") != std::string::npos;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(ClosedOrSilent, StrayWatchesTest, testing::Bool());
+
+TEST_P(StrayWatchesTest, ATransactionOnALaterConnectionIsChecked) {
+  for (int i = 0; i < 3; ++i) {
+    EXPECT_TRUE(IsRefusedAfterAChange());
+    EXPECT_THAT(Connect().Ask("WATCH b;MULTI;INCR b;EXEC"), testing::HasSubstr("*1 :"));
+  }
+}
+
+TEST_P(StrayWatchesTest, ItRunsIfNothingHasChanged) {
+  Stray();
+  world.RunFor(StrayWatches::kSilence);
+  EXPECT_EQ(Connect().Ask("MULTI;INCR b;EXEC"), "+OK +QUEUED *1 :1");
+}
+
+TEST_P(StrayWatchesTest, AShapeThatIsNeverWatchedIsStoppedOnlyOnce) {
+  EXPECT_TRUE(IsRefusedAfterAChange());
+  EXPECT_FALSE(IsRefusedAfterAChange());
+}
+
+TEST_P(StrayWatchesTest, AShapeThatHasNeededNoWatchIsNeverStopped) {
+  Connect().Ask("MULTI;INCR b;EXEC;WATCH b;MULTI;INCR b;EXEC");
+  EXPECT_FALSE(IsRefusedAfterAChange());
+}
+
+TEST_F(LostWatchesTest, ASecondWatchHidesNoneWhoseConnectionWasClosed) {
+  watcher->Ask("WATCH b");
+  watcher->session().NoteHangUp();
+  EXPECT_THAT(Connect().Ask("INCR b;WATCH {b}limit;MULTI;DECR b;EXEC"), testing::EndsWith("*-1"));
+}
+
+TEST_F(LostWatchesTest, AWatcherThatSpeaksAgainStopsNobody) {
+  watcher->Ask("WATCH b");
+  Caller& other = Connect();
+  other.Send("INCR b;MULTI;INCR b;EXEC");
+  world.RunFor(StrayWatches::kSilence / 2);
+  watcher->Ask("GET b");
+  world.RunFor(Node::kRetryPause);
+  EXPECT_EQ(other.Replies(), ":1 +OK +QUEUED *1 :2");
 }
 
 class WatchCopiesTest : public LostWatchesTest {
@@ -122,6 +202,7 @@ class WatchCopiesTest : public LostWatchesTest {
 
   Task<Empty> Copy(CopyWatches copies) {
     if (!heir_answers) Fail(Fault::kTimeout, "no answer");
+    if (delay > 0s) co_await Sleep(delay);
     heir.watch_copies.Keep(copies);
     co_return {};
   }
@@ -131,7 +212,32 @@ class WatchCopiesTest : public LostWatchesTest {
     heirs_logs.SetUp("here", false);
     world.RunFor(1ms);
   }
+
+  Duration delay{};
 };
+
+TEST_F(WatchCopiesTest, AWatchIsAnsweredOnceItIsCopied) {
+  delay = 100ms;
+  EXPECT_EQ(watcher->Ask("WATCH b"), "");
+  world.RunFor(delay);
+  EXPECT_EQ(watcher->Replies(), "+OK");
+}
+
+TEST_F(WatchCopiesTest, ASilentKeeperHoldsUpOnlyTheFirstWatches) {
+  delay = 1h;
+  watcher->Send("WATCH b");
+  world.RunFor(1s);
+  EXPECT_EQ(watcher->Ask("WATCH {b}2"), "+OK +OK");
+}
+
+TEST_F(WatchCopiesTest, AWatchThatIsLostAlreadyOutlivesItsNodeUnlessItIsUsedUp) {
+  Caller(world, node()).Ask("WATCH a");
+  Caller(world, node()).Ask("WATCH b");
+  ASSERT_TRUE(IsRefused(node(), "MULTI;INCR a;EXEC"));
+  Die();
+  EXPECT_FALSE(IsRefused(heir, "MULTI;INCR a;EXEC"));
+  EXPECT_TRUE(IsRefused(heir));
+}
 
 TEST_F(WatchCopiesTest, AWatchOutlivesItsNodeThoughTheFirstCallsFail) {
   heir_answers = false;

@@ -1,4 +1,3 @@
-#include "core/base/slots.h"
 #include "front/resp/client.h"
 
 namespace harbor::resp {
@@ -79,9 +78,10 @@ Task<> WatchKeys(Client& client, Args args) {
   watching.bytes = bytes;
   if (client.access < Access::kReadWrite) co_return;
   for (const BytesView key : keys) {
-    client.watched_slots.Add(client.Sender(), SlotOf(key));
+    client.watched_slots.Add(client.Sender(), key);
   }
   client.LoseWatchesOfMovedLogs();
+  co_await node.watch_copies.AwaitKept();
 }
 
 Task<> Watch(Client& client, Args args, Reply& reply) {
@@ -185,7 +185,9 @@ void Exec(Client& client, Args args, Reply& reply) {
   }
   if (open.has_keyless) open.commands = AnswerKeyless(client, open.commands);
   auto multi = std::make_shared<Multi>(std::move(open.commands), std::move(watching.watches),
-                                       client.Sender(), *slot);
+                                       client.Sender(), *slot, client.id);
+  client.watched_slots.NoteTransaction(*multi);
+  client.node.stray_watches.Adopt(client, *multi);
   try {
     client.pipeline.Extend(*slot, client.service()).Add(multi, *slot, client.protocol);
   } catch (const Rejection& rejection) {
@@ -193,6 +195,19 @@ void Exec(Client& client, Args args, Reply& reply) {
                                           RefusedWrites::FateOf(rejection.what()));
     throw;
   }
+}
+
+Task<> ExecAfterDoubt(Client& client, Args args, Reply& reply) {
+  while (StrayWatches::IsInDoubt(client)) {
+    co_await Sleep(Node::kRetryPause);
+  }
+  Exec(client, args, reply);
+}
+
+const Command& ChooseExec(Client& client, Args args) {
+  static const Command kInDoubt{
+      .name = "exec", .arity = -1, .alone = ExecAfterDoubt, .steers_multi = true};
+  return client.node.stray_watches.MayAdoptOpen(client) ? kInDoubt : ResolveCommand(args);
 }
 
 void QueueOnKeys(Client& client, const Command& command, Args args) {
@@ -233,7 +248,7 @@ void QueueInMulti(Client& client, const Command& command, Args args) {
 Commands MultiCommands() {
   return {
       {.name = "multi", .arity = 1, .at_once = Begin, .steers_multi = true},
-      {.name = "exec", .arity = -1, .at_once = Exec, .steers_multi = true},
+      {.name = "exec", .arity = -1, .at_once = Exec, .choose = ChooseExec, .steers_multi = true},
       {.name = "discard", .arity = 1, .at_once = Discard, .steers_multi = true},
       {.name = "watch",
        .usage = "key [key ...]",

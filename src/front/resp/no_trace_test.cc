@@ -13,8 +13,15 @@ using testing::StartsWith;
 
 using OpenBug = SessionTest;
 
-TEST_F(OpenBug, ATransactionRunsUncheckedOnAnotherConnectionThanItsWatch) {
-  Connect().Ask("WATCH b");
+TEST_F(OpenBug, AnotherCallersExecEndsAWatchOnASharedConnection) {
+  Caller& shared = Connect();
+  shared.Ask("WATCH b;WATCH b;MULTI;SET b newer;EXEC");
+  const std::string reply = shared.Ask("MULTI;SET b older;EXEC");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(reply, EndsWith("*-1")), "*1 +OK");
+}
+
+TEST_F(OpenBug, AStrayWatchMissesATransactionThatItsHostAlsoSendsUnwatched) {
+  Connect().Ask("MULTI;SET b old;EXEC;WATCH b");
   Connect().Ask("SET b newer");
   const std::string reply = Connect().Ask("MULTI;SET b older;EXEC");
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(reply, EndsWith("*-1")), "*1 +OK");

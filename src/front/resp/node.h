@@ -8,6 +8,7 @@
 #include "front/resp/recent_keys.h"
 #include "front/resp/request_job.h"
 #include "front/resp/scan_copies.h"
+#include "front/resp/stray_watches.h"
 #include "front/resp/watch_copies.h"
 #include "front/resp/watch_relay.h"
 #include "log/owner/served_log.h"
@@ -104,6 +105,7 @@ class Node {
   ScanCopies scan_copies{router, begun_scans};
   WatchCopies watch_copies{router, jobs->lost_watches};
   WatchRelay watch_relay{router, jobs->lost_watches};
+  StrayWatches stray_watches;
   uint64_t last_client_id = 0;
   std::map<uint64_t, Client*> clients;
   // Encoded replies that depend only on a cluster's slot map. Emptied when one may have changed.

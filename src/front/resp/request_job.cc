@@ -131,12 +131,12 @@ bool RequestJob::HasChanged(const KeyWatch& watch, Transaction& transaction) con
 void RequestJob::RunMulti(const Multi& multi, Transaction& transaction, Reply& reply) {
   const auto changed = [&](const auto& watch) { return HasChanged(*watch, transaction); };
   if (std::ranges::any_of(multi.watches, changed)) return reply.NilArray();
-  if (multi.watches.empty() && multi.commands.writes() &&
-      context_->lost_watches.Take(multi.sender, multi.slot)) {
+  if (context_->lost_watches.Stop(multi) || std::ranges::any_of(multi.adopted, changed)) {
+    // A program that watches nothing would take nil for success.
+    if (!multi.watches.empty()) return reply.NilArray();
     throw Abort(
         "EXECABORT a WATCH of this user and host was lost with its connection or node, and may "
-        "have "
-        "been for this transaction; start it again");
+        "have been for this transaction; start it again");
   }
   reply.Array(multi.commands.requests().size());
   for (const RequestList::Request& request : multi.commands.requests()) {

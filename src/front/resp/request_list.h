@@ -62,6 +62,8 @@ struct Multi {
   std::vector<std::shared_ptr<KeyWatch>> watches;
   uint64_t sender = 0;  // See Client::Sender.
   uint16_t slot = 0;
+  uint64_t client = 0;
+  std::vector<std::shared_ptr<KeyWatch>> adopted;  // See StrayWatches.
 };
 
 }  // namespace harbor::resp

@@ -73,8 +73,10 @@ bool Session::HasAnsweredAll() const {
 // Programs often end without UNWATCH. A library that hangs up on a request will send it again.
 void Session::NoteHangUp() {
   if (HasAnsweredAll() && out_of_input_ && !parser_.within_request() && !client_.multi) {
+    if (!client_.quitting) node_.stray_watches.NoteClosed(client_);
     client_.Depart();
   }
+  client_.watching.is_passed_on = true;
   client_.watched_slots.LoseAll();
 }
 

@@ -11,13 +11,14 @@ struct CopyWatches {
 
   NodeId from{};
   Incarnation incarnation{};
-  bool whole = false;              // They replace all earlier ones.
-  std::vector<LostWatch> changes;  // One that is settled has ended.
+  bool whole = false;                     // They replace all earlier ones.
+  std::map<uint64_t, LostWatch> changes;  // By copy. One that is settled has ended.
   HARBOR_FIELDS(from, incarnation, whole, changes);
 };
 
 // A node that dies cannot report its clients' watches. So the next live node keeps a copy of them,
-// and reports them as lost once that process is down or replaced. No client waits for the copy.
+// and reports them as lost once that process is down or replaced. It also keeps those that are
+// lost already.
 class WatchCopies {
  public:
   using Send = std::function<Task<Empty>(NodeId, const CopyWatches&)>;
@@ -33,13 +34,17 @@ class WatchCopies {
   // Until then, and on a branch's port, nothing is copied.
   void Connect(Send send);
   Copy Make(const LostWatch& watch);
+  // Returns once the copies so far are kept. If the next node does not answer, it soon gives up:
+  // only a second failure can then do harm.
+  Task<> AwaitKept();
   void Keep(const CopyWatches& copies);
 
  private:
-  using Watches = std::map<uint64_t, LostWatch>;  // By id.
+  using Watches = std::map<uint64_t, LostWatch>;  // By the number of the copy.
 
   void End(uint64_t id);
   Task<> SendChanges();
+  Task<> CopyTheLost();
   Task<> ReportTheDead();
 
   LogRouter& router_;
@@ -47,7 +52,11 @@ class WatchCopies {
   Send send_;
   Watches own_;
   Watches unsent_;
+  uint64_t last_made_ = 0;
+  uint64_t last_kept_ = 0;
+  bool is_keeper_silent_ = false;
   Signal made_;
+  Signal tried_;
   std::map<Process, Watches> kept_;
   Scope scope_;
 };

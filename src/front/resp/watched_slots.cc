@@ -1,11 +1,18 @@
 #include "front/resp/watched_slots.h"
 
+#include "core/base/checksum.h"
+#include "core/base/slots.h"
+
 namespace harbor::resp {
 
-void WatchedSlots::Add(uint64_t sender, uint16_t slot) {
-  if (watched_.contains(slot)) return;
-  const LostWatch watch{sender, slot, Random()};
-  watched_.emplace(slot, Watched{watch, copies_.Make(watch)});
+void WatchedSlots::Add(uint64_t sender, BytesView key) {
+  const auto [place, is_new] = watched_.try_emplace(SlotOf(key));
+  auto& [watch, copy, is_lost] = place->second;
+  if (is_new) watch = {sender, place->first, Random()};
+  const uint32_t sum = Crc32c(key);
+  if (watch.keys.size() == LostWatch::kMostKeys || std::ranges::count(watch.keys, sum) > 0) return;
+  watch.keys.push_back(sum);
+  copy = copies_.Make(watch);
 }
 
 void WatchedSlots::End() {
@@ -19,6 +26,13 @@ void WatchedSlots::EndByExec() {
   executed_ = std::exchange(watched_, {});
 }
 
+void WatchedSlots::NoteTransaction(const Multi& multi) {
+  if (multi.watches.empty() || executed_.empty()) return;
+  last_transaction_ = executed_.begin()->second.watch;
+  last_transaction_->slot = multi.slot;
+  last_transaction_->commands = SumOfCommands(multi.commands);
+}
+
 void WatchedSlots::LoseWhere(const std::function<bool(uint16_t)>& has_moved) {
   for (auto& [slot, one] : watched_) {
     if (has_moved(slot)) Lose(one);
@@ -26,6 +40,8 @@ void WatchedSlots::LoseWhere(const std::function<bool(uint16_t)>& has_moved) {
 }
 
 void WatchedSlots::LoseAll() {
+  if (last_transaction_ && executed_.empty()) lost_.Note(*last_transaction_);
+  last_transaction_.reset();
   watched_.merge(std::exchange(executed_, {}));
   for (auto& [slot, one] : std::exchange(watched_, {})) {
     Lose(one);

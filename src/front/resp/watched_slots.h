@@ -9,17 +9,20 @@ class WatchedSlots {
  public:
   WatchedSlots(LostWatches& lost, WatchCopies& copies) : lost_(lost), copies_(copies) {}
 
-  void Add(uint64_t sender, uint16_t slot);
+  void Add(uint64_t sender, BytesView key);
   // The client has ended its watches on this connection.
   void End();
   // The same by EXEC, which a library sends again if the reply does not reach it.
   void EndByExec();
-  // A later reset shows nothing, since some libraries end every connection so.
+  void NoteTransaction(const Multi& multi);
+  // After a later reset only the very same transaction is stopped, since some libraries end every
+  // connection so.
   void NoteRepliesSent() { executed_.clear(); }
   // Those that are lost by now stay so.
   void Forget() {
     watched_.clear();
     executed_.clear();
+    last_transaction_.reset();
   }
 
   void LoseWhere(const std::function<bool(uint16_t slot)>& has_moved);
@@ -40,6 +43,7 @@ class WatchedSlots {
   WatchCopies& copies_;
   std::map<uint16_t, Watched> watched_;
   std::map<uint16_t, Watched> executed_;
+  std::optional<LostWatch> last_transaction_;
 };
 
 }  // namespace harbor::resp

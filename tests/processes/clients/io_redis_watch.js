@@ -6,6 +6,7 @@ const { Cluster } = require("ioredis");
 
 const steps = {
   watch: (cluster, account) => cluster.watch(account),
+  watch_limit: (cluster, account) => cluster.watch(`{${account}}limit`),
   read: (cluster, account) => cluster.get(account),
   refresh: (cluster) => new Promise((done) => cluster.refreshSlotsCache(() => done("OK"))),
   debit: (cluster, account) => cluster.multi().decrby(account, 100).exec(),
