@@ -17,4 +17,5 @@ The first version also dropped branches for a disk that was full for one second,
 **Test** `Branches.OneThatIsWrittenUntilItIsFullDoesNotStallTheMirror`, `Branches.OneThatIsKeptTooLongGoesAfterHistoryAndBeforeTheDisksAreFull`, `Branches.AllGoOnceTheDisksAreFullThoughTheNodeThatDropsThemDies` and `GivingWay.FollowsTheTable`.
 `testkit/model/branches.pml` has the node beside the commands.
 
-**Cost** A drill can lose its branch, even to another program that fills the disks. If they fill at a stroke, the mirror waits 3 s before the drop begins. A drop must commit a few small records, so it cannot finish on devices with no free byte, or below full width.
+**Cost** A drill can lose its branch, even to another program that fills the disks. If they fill at a stroke, the mirror waits 3 s before the drop begins. A drop must commit a few small records. On a device with no free byte, the [reserve's file](disks-too-full-for-any-merge.md#the-second-attempt) now lends their room, if the node stores enough to have one.
+Below full width no branch is dropped, and none should be. The mirror cannot write then whatever room it has, and the nodes that return may bring enough. `Branches.GoThoughAnotherProgramKeepsTakingEveryFreeByte` and `Branches.GoOnceEnoughNodesAreBackAtAFullSite` show both cases.

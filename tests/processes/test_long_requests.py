@@ -22,6 +22,16 @@ def test_a_read_of_hours_ends_once_its_client_has_hung_up(owner):
         assert "a long read was given up" in str(client.read())
 
 
+def test_undoing_a_transactions_failed_scripts_counts_as_their_time(owner):
+    failing = ("EVAL", "redis.call('HSET', KEYS[1], 'f', 1) return {err = 'no'}", 1, "hash")
+    commands = [("MULTI",), ("HSET", "hash", *range(200_000)), *[failing, ("HLEN", "hash")] * 2000,
+                ("EXEC",)]
+    with Connection(owner) as client:
+        client.send(*commands)
+        assert "limit of 1000 ms" in str([client.read() for _ in commands][-1])
+        assert client.call("EXISTS", "hash") == 0
+
+
 def test_a_transaction_counts_the_deleted_fields_that_it_passes(owner):
     with Connection(owner, timeout=300) as client:
         client.call("HSET", "hash", *[word for field in range(100_000) for word in (field, 1)])

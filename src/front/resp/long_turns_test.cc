@@ -1,5 +1,7 @@
 // Requests that would keep a log's turn for long.
 
+#include <gtest/gtest-spi.h>
+
 #include "testkit/fakes/session_fixture.h"
 
 namespace harbor::resp {
@@ -32,6 +34,19 @@ TEST_F(LongTurns, ALongReadGivesUpItsPlaceAmongTheShortOnes) {
   const auto reading = Reading::Create(router.store(0).rows, WallNow(), WallNow());
   reading->transaction().CountWork(kMiB);
   EXPECT_THROW(reading->transaction().CountWork(64 * kMiB), NeedsThread);
+}
+
+// See journal/bugs/excess-writes-wait-in-their-clients.md.
+using OpenBugOfOverload = SessionTest;
+TEST_F(OpenBugOfOverload, WritesBeyondALogsRateWaitAndAreNotRefused) {
+  Caller& caller = Connect();
+  router.log(0).manual = true;
+  caller.Send(boost::replace_all_copy(Bytes(200'000, 'x'), "x", "INCR b;"));
+  for (int second = 0; second < 5; ++second) {
+    world.RunFor(1s);
+    router.log(0).RunNext();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(caller.unsent_bytes(), 0), "unsent_bytes");
 }
 
 }  // namespace

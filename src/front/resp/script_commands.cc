@@ -26,10 +26,18 @@ void Eval(const Call& call) {
   const auto script = NamesScriptBySha(call.args) ? call.scripts.Find(call.args[1])
                                                   : std::make_shared<const Script>(call.args[1]);
   if (!script) throw Abort("NOSCRIPT No matching script. Please use EVAL.");
-  call.data.Attempt([&] {
-    call.scripts.Run(*script, call,
-                     script->no_writes ? CheckWrite<kReadOnlyCommand> : CheckWrite<kBar>);
-  });
+  const auto began = std::chrono::steady_clock::now() - call.script_time;
+  try {
+    call.data.Attempt([&] {
+      call.scripts.Run(*script, call,
+                       script->no_writes ? CheckWrite<kReadOnlyCommand> : CheckWrite<kBar>);
+    });
+  } catch (const Rejection&) {
+    // To undo it takes as long as the whole transaction is large.
+    call.script_time =
+        std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - began);
+    throw;
+  }
 }
 
 // A script that may not write runs as a read, beside the log's writes.

@@ -84,9 +84,13 @@ PendingLog::Mark PendingLog::SetMark() {
 }
 
 void PendingLog::ReturnTo(Mark mark) {
-  if (effects_.size() != mark.effects_bytes || index_.has_retracted) index_ = {};
+  const bool has_changed = effects_.size() != mark.effects_bytes || index_.has_retracted;
   effects_.resize(mark.effects_bytes);
   last_effect_offset_ = effects_.size();
+  if (!has_changed) return;
+  // Now, so that the time counts for the script that failed.
+  index_ = {};
+  UpdateIndex();
 }
 
 void PendingLog::EndEntry(WallMs time_ms) {

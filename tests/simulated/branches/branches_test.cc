@@ -536,6 +536,39 @@ TEST(Branches, StayWhileTooFewNodesAreUpForTheirRoomToHelp) {
   drill.End();
 }
 
+TEST(Branches, GoOnceEnoughNodesAreBackAtAFullSite) {
+  Drill drill(WithNoSpareNode());
+  drill.Create();
+  Nodes others = AllOf(drill.dr());
+  std::erase(others, &drill.Owner(drill.dr()));
+  others.back()->machine.LosePower();
+  FillDisk(drill, *others.front());
+  drill.RunFor(60s);
+  ASSERT_NE(FindOpen(drill.dr().view()), nullptr);
+  drill.dr().BootStopped();
+  drill.RunFor(30s);
+  EXPECT_TRUE(drill.dr().view().settings.branches.all.empty());
+}
+
+TEST(Branches, GoThoughAnotherProgramKeepsTakingEveryFreeByte) {
+  Plan plan = WithNoSpareNode();
+  plan.options.blocks.disk_reserve = 1 * kMiB;
+  plan.engine.buffer_bytes = 64 * kKiB;
+  Drill drill(plan);
+  for (int key = 0; key < 200; ++key) {
+    drill.AwaitWatermark(*drill.Attempt(OverwriteNoise(drill, key, key)));
+  }
+  drill.Create();
+  drill.RunFor(5s);
+  for (int turn = 0; turn < 600; ++turn) {
+    for (Node& node : drill.dr().nodes()) {
+      node.machine.drive().capacity = node.machine.drive().UsedBytes();
+    }
+    drill.RunFor(50ms);
+  }
+  EXPECT_TRUE(drill.dr().view().settings.branches.all.empty());
+}
+
 TEST(Branches, OutlastARestartOfOneNodeWhileAnotherIsFull) {
   Plan plan = WithNoSpareNode();
   ++plan.sites[1].nodes;
