@@ -47,6 +47,14 @@ groups:
         annotations:
           summary: "{{ $labels.cluster }} does not know how far behind {{ $labels.peer }} is on {{ $value }} logs."
 
+      # A copy that keeps too narrow a filter lacks keys, and yet has no lag.
+      - alert: HarborPeerStalled
+        expr: count by (cluster, peer) (harbor_peer_stalled == 1)
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} logs of {{ $labels.cluster }} cannot bring {{ $labels.peer }} up to date."
+
       # Raised by the standby alone, so it fires when the primary's site and its monitoring are gone.
       - alert: HarborSourceSilent
         expr: max by (cluster) (harbor_log_staleness_seconds) > 30

@@ -38,6 +38,19 @@ tests:
           - exp_labels: {severity: critical, cluster: p, peer: dr}
             exp_annotations: {summary: "p does not know how far behind dr is on 1 logs."}
 
+  - name: a peer that lacks keys is reported though it has no lag
+    interval: 1m
+    input_series:
+      - {series: 'harbor_peer_stalled{cluster="p",log="0",peer="dr"}', values: 0 1x7}
+      - {series: 'harbor_peer_lag_seconds{cluster="p",log="0",peer="dr"}', values: 0x8}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: HarborPeerStalled}
+      - eval_time: 7m
+        alertname: HarborPeerStalled
+        exp_alerts:
+          - exp_labels: {severity: critical, cluster: p, peer: dr}
+            exp_annotations: {summary: "1 logs of p cannot bring dr up to date."}
+
   - name: the standby notices a silent source by itself
     interval: 1m
     input_series:

@@ -127,6 +127,7 @@ LogStatus StatusOf(LogHost::Hosted& open) {
         LastBreakIn(state.history, state.checkpoints.front().high.position, end.position);
   }
   if (state.settings.TakesWrites()) status.open_gaps = open_log.executor.clock().Unmeasured();
+  status.prefixes = state.origin.filter.prefixes;
   status.unreadable = !open_log.applier.problem().empty();
   status.backlog_ms = open_log.applier.backlog() / 1ms;
   status.stalled_ms = open.stalls.stalled_for() / 1ms;

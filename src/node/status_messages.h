@@ -43,13 +43,14 @@ struct LogStatus {
   RulerId ruler{};                    // Of its last entry.
   Position ruler_since = 0;           // The first of the entries in a row that have that one.
   PastUsage past;
+  Added<std::vector<Bytes>> prefixes;  // Of the keys that a filtered copy holds.
 
   // Without history and pins. Repair counts the whole only now and then.
   uint64_t DataBytes() const { return health.data_bytes - std::min(past.bytes, health.data_bytes); }
   HARBOR_FIELDS(id, epoch, open, writable, problem, role, settings_version, era, first, last,
                 applied, last_time_ms, seeding, source, staleness_ms, log_bytes, peers, health,
                 bytes_received, awaited, stalled_ms, has_lost, last_steady_ms, unreadable, remedy,
-                last_break, open_gaps, ruler, ruler_since, backlog_ms, past);
+                last_break, open_gaps, ruler, ruler_since, backlog_ms, past, prefixes);
 };
 
 struct NodeStatus {

@@ -55,6 +55,13 @@ Task<> Discard(Task<T> task) {
 
 Role RoleOf(Site& site) { return site.view().settings.role.shown(); }
 
+void AllowGoingBack(Deployment& deployment, Site& site) {
+  deployment.monitor().AllowGoingBack(site);
+  for (const LogId log : deployment.logs()) {
+    site.ledger(log).AllowGoingBack();
+  }
+}
+
 }  // namespace
 
 // Loses what was not synced when its command dies.
@@ -83,7 +90,6 @@ Crowd::Crowd(Deployment& deployment) : deployment_(deployment) {
   deployment.RunFor(100ms);
   AwaitMirrored(deployment, primary);
   std::erase_if(first_, [](const Bytes& key) { return !IsReceipt(key); });
-  deployment.monitor().ExcuseWatermarks(true);
   for (Site& site : deployment.sites()) {
     for (const LogId log : deployment.logs()) {
       site.ledger(log).Follow(Epoch{UINT64_MAX}, std::make_shared<Timeline>());
@@ -117,6 +123,7 @@ Crowd::Verb Crowd::Promote(Site& site, bool force, bool consistent) {
   return [=, this, &site](Command& command) {
     spdlog::info("COMMAND promote {}, force {}, consistent {}", site.name(), force, consistent);
     promoted_ = true;
+    if (consistent) AllowGoingBack(deployment_, site);
     Export* out = consistent ? &NewExport() : nullptr;
     return Discard(harbor::Promote(command.Open(site), {.consistent = out, .force = force}));
   };
@@ -132,6 +139,7 @@ Crowd::Verb Crowd::Switchover(Site& from, Site& to) {
 Crowd::Verb Crowd::Rejoin(Site& site, Site& primary, bool reseed) {
   return [=, this, &site, &primary](Command& command) {
     spdlog::info("COMMAND rejoin {} from {}, reseed {}", site.name(), primary.name(), reseed);
+    AllowGoingBack(deployment_, site);
     const bool only_receives =
         deployment_.world().fabric().receivers.contains({primary.name(), site.name()});
     return Discard(harbor::Rejoin(command.Open(site), command.Open(primary), NewExport(), reseed,

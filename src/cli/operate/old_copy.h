@@ -8,8 +8,10 @@
 
 namespace harbor {
 
-// For a cluster whose logs have stopped, and are as described. Yields why it keeps no such copy, if
-// it had one to keep. A reseed is the cure for damage and for full disks, so neither is an error.
-Task<std::optional<std::string>> KeepOldCopy(Site& site, std::vector<LogDescription> logs);
+bool HasCopyToKeep(const Settings& settings, const std::vector<LogDescription>& logs);
+
+// For a cluster whose logs have stopped, and are each whole or empty. Yields why it keeps no such
+// copy. A reseed is the cure for damage and for full disks, so neither is an error.
+Task<std::optional<std::string>> KeepOldCopy(Site& site);
 
 }  // namespace harbor

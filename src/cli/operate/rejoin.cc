@@ -164,6 +164,19 @@ Task<> CheckStillLeads(Site& primary, const Settings& leader,
   RequireSameStanding(leader, primary.settings());
 }
 
+// A branch needs a state of every log, and half a seed is none.
+Task<> DropUnfinishedSeeds(RoleChange& change, Site& primary, const Settings& leader,
+                           const std::vector<ForkedLog>& forked) {
+  if (std::ranges::all_of(forked, [](const ForkedLog& log) { return log.ours.whole; })) co_return;
+  std::vector<Position> kept;
+  for (const ForkedLog& log : forked) {
+    kept.push_back(log.ours.whole ? log.ours.end.position : 0);
+    if (!log.ours.whole) co_await primary.CallOwner(ForgetWatermark{log.id, change.site().name()});
+  }
+  co_await CheckStillLeads(primary, leader, forked);
+  co_await DropEntriesAfter(change, std::move(kept));
+}
+
 }  // namespace
 
 Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed, bool only_receives) {
@@ -216,7 +229,10 @@ Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed, bool 
   }
   if (reseed) {
     co_await change.Check();
-    rejoined.why_no_old_copy = co_await KeepOldCopy(site, ours);
+    if (HasCopyToKeep(change.settings(), ours)) {
+      co_await DropUnfinishedSeeds(change, primary, leader, forked);
+      rejoined.why_no_old_copy = co_await KeepOldCopy(site);
+    }
     co_await CheckReaches(primary, site);
     // Being deposed, this cluster makes no new claim until it has been emptied.
     const std::string name = site.settings().name;

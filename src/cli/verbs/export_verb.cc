@@ -89,6 +89,11 @@ class ExportVerb : public Verb {
     }
     Progress progress("export");
     co_await WriteLogs(site, *old, file, progress);
+    for (const LogStatus& log : co_await LogsOfBranch(site, *old)) {
+      if (!log.open || log.last > 0) continue;
+      fmt::print(stderr, "The file has no key of log {}, which held no copy before the reseed.\n",
+                 Raw(ParentOf(log.id)));
+    }
     co_return old->moment_ms;
   }
 

@@ -85,6 +85,12 @@ void AdviseOnRole(const Report& report, AdviceList& advice) {
 }
 
 void AdviseOnBranches(const Report& report, AdviceList& advice) {
+  if (report.keeps_old_copy) {
+    advice.push_back({Severity::kNote, "branch",
+                      "Branch before-reseed has what this cluster held before its reseed.",
+                      "Harbor drops it once the new copy is whole. If the source is lost first, "
+                      "save it with `harbor export --before-reseed`."});
+  }
   for (const std::string& name : report.branches) {
     advice.push_back(
         {report.branches_lack_space ? Severity::kWarning : Severity::kNote, "branch",

@@ -9,6 +9,7 @@
 #include "cluster/members/landing_streams.h"
 #include "cluster/members/placement.h"
 #include "front/status/advice.h"
+#include "node/branch_shedding.h"
 
 namespace harbor {
 namespace {
@@ -54,11 +55,15 @@ std::vector<Holding> FindClaims(const Survey& survey, const std::vector<LogId>& 
   return claims;
 }
 
-// Of all whose stripes must be whole before another disk may go. Branches that are not open have no
-// writes to lose.
+bool IsOldCopy(const Branch& branch) {
+  return branch.name == kOldCopyBranch && branch.stage == Branch::Stage::kFilling;
+}
+
+// Of all whose stripes must be whole before another disk may go. Other branches have nothing that
+// their parents lack.
 std::vector<Holding> WithOpenBranches(const Survey& survey, std::vector<Holding> claims) {
   Branches open = survey.view.settings.branches;
-  std::erase_if(open.all, [](const Branch& one) { return one.stage != Branch::Stage::kOpen; });
+  std::erase_if(open.all, [](const Branch& one) { return one.stage != Branch::Stage::kOpen && !IsOldCopy(one); });
   for (const Holding& claim : FindClaims(survey, open.Logs(survey.view.settings.logs))) {
     if (claim.log == nullptr || !claim.log->has_lost) claims.push_back(claim);
   }
@@ -147,6 +152,7 @@ LogReport ReportLog(const Survey& survey, LogId id, Holding claim) {
   report.open_gaps = log.open_gaps;
   report.log_bytes = log.log_bytes;
   report.source = UnlessEmpty(log.source);
+  if (log.prefixes) report.prefixes = *log.prefixes;
   if (report.open) report.staleness_ms = log.staleness_ms;
   if (report.open) report.backlog_ms = log.backlog_ms;
   for (const auto& [name, peer] : log.peers) {
@@ -227,6 +233,7 @@ SourceReport ReportSource(const Survey& survey, const Report& report) {
   });
   for (const LogReport& log : report.logs) {
     if (log.source) source.name = log.source;
+    if (!log.prefixes.empty()) source.filter = {log.prefixes};
   }
   if (std::ranges::all_of(report.logs, &LogReport::open)) {
     for (const LogReport& log : report.logs) {
@@ -454,7 +461,10 @@ Report BuildReport(const Survey& survey) {
   const std::vector<Holding> protected_logs = WithOpenBranches(survey, claims);
   report.stripes = ReportStripes(survey, protected_logs);
   report.repair = ReportRepair(survey, protected_logs, report.stripes.logs_unsurveyed == 0);
-  std::ranges::transform(settings.branches.all, std::back_inserter(report.branches), &Branch::name);
+  for (const Branch& branch : settings.branches.all) {
+    if (!IsOldCopy(branch)) report.branches.push_back(branch.name);
+  }
+  report.keeps_old_copy = std::ranges::any_of(settings.branches.all, IsOldCopy);
   report.branches_lack_space = MustGiveWay(survey.view, GiveWay::kBranchGrowth);
   report.branch_gaps = GapsOfBranches(survey);
   report.backup = ReportBackup(survey, std::span(claims).first(settings.logs));

@@ -69,6 +69,7 @@ struct LogReport {
   std::optional<WallMs> last_time_ms;
   std::optional<uint64_t> log_bytes;
   std::optional<std::string> source;
+  std::vector<Bytes> prefixes;  // Of the keys that a filtered copy holds.
   std::optional<int64_t> staleness_ms;
   std::optional<int64_t> backlog_ms;
   std::optional<OpenGaps> open_gaps;
@@ -103,6 +104,7 @@ struct SourceReport {
   // How long a promotion would wait for entries to be applied. Empty if any log is not served.
   std::optional<int64_t> backlog_ms;
   std::optional<double> bytes_per_second;
+  Filter filter;
 };
 
 struct StripeReport {
@@ -186,6 +188,7 @@ struct Report {
   std::optional<BackupReport> backup;  // If one was ever begun from this cluster.
   std::vector<std::string> branches;
   bool branches_lack_space = false;
+  bool keeps_old_copy = false;  // From before a reseed. It is not among `branches`.
   std::map<std::string, std::vector<OpenGaps>> branch_gaps;  // Of each branch's logs that have any.
   std::vector<NodeReport> nodes;                             // By name, with numbers in order.
   std::vector<LogReport> logs;

@@ -117,6 +117,30 @@ TEST_F(ReportTest, ABranchsStripesCountForRepairButNotForTheMirror) {
   EXPECT_EQ(Status()["current"], true);
 }
 
+TEST_F(ReportTest, TheCopyFromBeforeAReseedCountsForRepairAndIsNotCalledSpare) {
+  MakeStandby();
+  Branches& branches = survey_.view.settings.branches;
+  const uint32_t logs = survey_.view.settings.logs;
+  branches.Add({.name = "before-reseed", .stage = Branch::Stage::kFilling}, logs);
+  std::vector<LogStatus>& held = Reading(2).status.branch_logs;
+  for (const LogId log : branches.Logs(logs)) {
+    held.emplace_back(Log(2)).id = log;
+  }
+  held[0].health.bytes_to_rebuild = 500;
+  EXPECT_EQ(Status()["repair"]["bytes_left"], 500);
+  const std::string advice = Status()["advice"].dump();
+  EXPECT_HAS(advice, "export --before-reseed");
+  EXPECT_EQ(advice.find("branch drop"), std::string::npos);
+}
+
+TEST_F(ReportTest, AFilteredStandbySaysWhichKeysItLacks) {
+  MakeStandby();
+  EXPECT_EQ(Status()["source"]["holds_all_keys"], true);
+  Log(2).prefixes = std::vector<Bytes>{"pay:"};
+  EXPECT_EQ(Status()["source"]["holds_all_keys"], false);
+  EXPECT_HAS(ReportScreen(BuildReport(survey_), false), "every key that does not start with pay:");
+}
+
 TEST_F(ReportTest, ACopyWithAStreamThatIsNotOpenIsNotCurrentNorReadyForPromotion) {
   MakeStandby();
   const LogId stream{kFirstLandingStream};

@@ -79,10 +79,10 @@ std::string LossText(const PeerReport& peer) {
   return fmt::format("{}, from the last {}", entries, SpanText(*peer.lag.worst_ms));
 }
 
-std::string FilteredLossText(const PeerReport& peer) {
-  if (peer.filter.prefixes.empty()) return LossText(peer);
+std::string FilteredLossText(const Filter& filter, std::string of_held_keys) {
+  if (filter.prefixes.empty()) return of_held_keys;
   return fmt::format("every key that does not start with {}; of the others, {}",
-                     ListText(peer.filter.prefixes), LossText(peer));
+                     ListText(filter.prefixes), of_held_keys);
 }
 
 std::string LinkText(std::optional<double> bytes_per_second) {
@@ -115,8 +115,8 @@ void ShowMirror(const Report& report, Screen& screen) {
   if (report.source) {
     const SourceReport& source = *report.source;
     screen.Row("This copy", LagText(source.lag), source.lag.current ? kGood : kBad);
-    screen.Row("Would lose",
-               fmt::format("writes after {}; all logs are complete through then", complete));
+    const auto late = fmt::format("writes after {}; all logs are complete through then", complete);
+    screen.Row("Would lose", FilteredLossText(source.filter, late));
     screen.Row("Promotion", PromotionText(report));
     screen.Row("Link", fmt::format("{} from {}", LinkText(source.bytes_per_second),
                                    source.name.value_or("no known source")));
@@ -128,7 +128,7 @@ void ShowMirror(const Report& report, Screen& screen) {
     screen.Row("Peer", fmt::format("{}: {}", name, LagText(peer.lag)),
                peer.lag.current ? kGood : kBad);
     if (report.source) continue;  // What a standby has yet to pass on is still at its source.
-    screen.Row("Would lose", FilteredLossText(peer));
+    screen.Row("Would lose", FilteredLossText(peer.filter, LossText(peer)));
     std::string link = LinkText(peer.bytes_per_second);
     if (peer.limit_bytes_per_second) link += " of " + LinkText(*peer.limit_bytes_per_second);
     screen.Row("Link", peer.paused ? "paused" : link);

@@ -81,6 +81,7 @@ TEST_F(TwoSources, AStandbyDoesNotShipAgainTheForkThatARejoinDropped) {
     node.machine.drive().Restore(images.at(&node));
   }
   primary_.etcd().down = false;
+  scenario_.monitor().AllowGoingBack(primary_);
   primary_.BootStopped();
   ASSERT_TRUE(Accept(scenario_, primary_, Scenario::kLog, AcceptedLoss::kTail).ok());
   scenario_.Owner(primary_);

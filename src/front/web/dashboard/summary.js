@@ -53,7 +53,8 @@ function lossFigure(report, copy) {
   const through = report.complete_through_ms;
   if (copy.own) {
     const detail = through === null ? "not every log can say" : `UTC, on ${day(through)}`;
-    return figure("Complete through", exactClock(through), detail);
+    const keys = copy.summary.holds_all_keys === false ? ", for certain prefixes only" : "";
+    return figure("Complete through", exactClock(through), detail + keys);
   }
   const { entries_behind: entries, worst_lag_ms: lag } = copy.summary;
   if (copy.summary.holds_all_keys === false) {

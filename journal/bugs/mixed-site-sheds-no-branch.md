@@ -1,0 +1,13 @@
+# A site with nodes of 0.4.0 could shed no branch
+
+**Found by** a model that tested the operator's tools on real processes.
+
+**Showed** The copy from before a reseed stayed, since a node of 0.4.0 owned log 0.
+
+**Cause** Only the first log's owner drops branches, and 0.4.0 has no such task.
+
+**Fix** The first owner with a ceiling of 3 does, or else the first such node.
+
+**Test** None in the project, whose programs of the level below had the task. The tester's script uses the real 0.4.0.
+
+**Cost** None.
