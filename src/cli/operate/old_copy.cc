@@ -17,7 +17,8 @@ Task<> MakeOldCopy(Site& site) {
 
 bool HasCopyToKeep(const Settings& settings, const std::vector<LogDescription>& logs) {
   // An earlier run has then emptied some, and its branch stays.
-  if (settings.branches.Named(kOldCopyBranch) != nullptr) return std::ranges::all_of(logs, HoldsACopy);
+  if (settings.branches.Named(kOldCopyBranch) != nullptr)
+    return std::ranges::all_of(logs, HoldsACopy);
   return std::ranges::any_of(logs, HoldsACopy);
 }
 

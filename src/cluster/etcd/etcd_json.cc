@@ -41,6 +41,19 @@ json KeysUnder(const std::string& prefix) {
           {"range_end", ToBase64(end.empty() ? unbounded : end)}};
 }
 
+json PastRange(const std::string& key, MetaStore::Revision at) {
+  json range = KeysUnder(key);
+  if (!key.ends_with('/')) range.erase("range_end");
+  range["revision"] = std::to_string(at);
+  return range;
+}
+
+std::vector<Record> RecordsIn(const json& range) {
+  std::vector<Record> records;
+  std::ranges::transform(List(range, "kvs"), std::back_inserter(records), ToRecord);
+  return records;
+}
+
 json Gets(const std::vector<std::string>& keys) {
   json gets = json::array();
   for (const std::string& key : keys) {
@@ -112,10 +125,7 @@ MetaStore::Outcome ParseOutcome(const MetaStore::Transaction& transaction, Bytes
 std::string RangeRequest(const std::string& prefix) { return KeysUnder(prefix).dump(); }
 
 std::string PastRangeRequest(const std::string& key, MetaStore::Revision at) {
-  json range = KeysUnder(key);
-  if (!key.ends_with('/')) range.erase("range_end");
-  range["revision"] = std::to_string(at);
-  return range.dump();
+  return PastRange(key, at).dump();
 }
 
 std::string ChangesRequest(const std::string& prefix, MetaStore::Revision since) {
@@ -126,11 +136,27 @@ std::string ChangesRequest(const std::string& prefix, MetaStore::Revision since)
 
 MetaStore::Changes ParseRange(BytesView response) {
   return Parse(response, [](const json& parsed) {
-    MetaStore::Changes changes{RevisionOf(parsed)};
-    for (const json& pair : List(parsed, "kvs")) {
-      changes.records.push_back(ToRecord(pair));
+    return MetaStore::Changes{RevisionOf(parsed), RecordsIn(parsed)};
+  });
+}
+
+std::string PastReadsRequest(
+    const std::vector<std::pair<std::string, MetaStore::Revision>>& reads) {
+  json gets = json::array();
+  for (const auto& [key, at] : reads) {
+    gets.push_back({{"request_range", PastRange(key, at)}});
+  }
+  return json{{"success", gets}}.dump();
+}
+
+std::vector<MetaStore::Changes> ParseRanges(size_t count, BytesView response) {
+  return Parse(response, [count](const json& parsed) {
+    std::vector<MetaStore::Changes> ranges;
+    for (size_t i = 0; i < count; ++i) {
+      ranges.push_back(
+          {RevisionOf(parsed), RecordsIn(parsed.at("responses").at(i).at("response_range"))});
     }
-    return changes;
+    return ranges;
   });
 }
 

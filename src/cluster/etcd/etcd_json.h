@@ -24,6 +24,9 @@ std::string PastRangeRequest(const std::string& key, MetaStore::Revision at);
 // For the keys under `prefix` that have changed after `since`.
 std::string ChangesRequest(const std::string& prefix, MetaStore::Revision since);
 MetaStore::Changes ParseRange(BytesView response);
+// A transaction with a PastRangeRequest for each.
+std::string PastReadsRequest(const std::vector<std::pair<std::string, MetaStore::Revision>>& reads);
+std::vector<MetaStore::Changes> ParseRanges(size_t count, BytesView response);
 
 // A record without its key and value. Both are 0 if there is none.
 struct Head {

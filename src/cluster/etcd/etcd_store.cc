@@ -6,6 +6,7 @@
 #include "cluster/etcd/etcd_cross_check.h"
 #include "cluster/etcd/etcd_index_check.h"
 #include "cluster/etcd/etcd_json.h"
+#include "cluster/etcd/past_reader.h"
 #include "core/runtime/future.h"
 
 namespace harbor {
@@ -74,7 +75,7 @@ EtcdStore::EtcdStore(AsioLoop& loop, TlsCredentials& credentials,
       cross_check_(std::make_unique<EtcdCrossCheck>(*gateway_, members_)) {
   for (size_t member = 0; member < gateway_->members(); ++member) {
     members_.push_back(std::make_unique<EtcdGateway>(*gateway_, member));
-    past_reads_.emplace_back();
+    pasts_.push_back(std::make_unique<PastReader>(*members_.back()));
   }
   if (members_.size() == 1) index_check_ = std::make_unique<EtcdIndexCheck>(*members_.front());
 }
@@ -190,11 +191,7 @@ std::vector<std::string> EtcdStore::MemberNames() const { return gateway_->addre
 
 Task<std::vector<MetaStore::Record>> EtcdStore::ReadMember(size_t member, std::string prefix,
                                                            Revision at) {
-  // These come in bursts, and side by side each would need a handshake, which costs more than it.
-  const Mutex::Guard turn = co_await past_reads_.at(member).Lock();
-  const Bytes response = co_await members_.at(member)->Post(
-      Kind::kLargeRead, "/v3/kv/range", etcd_json::PastRangeRequest(prefix, at));
-  Changes read = etcd_json::ParseRange(response);
+  Changes read = co_await pasts_.at(member)->Read(std::move(prefix), at);
   if (read.through < at) Fail(Fault::kUnreachable, "etcd answered from the past");
   if (index_check_) co_await index_check_->MarkDamaged(read.records, at);
   co_return std::move(read.records);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <memory>
 
@@ -16,6 +15,7 @@ class CheckedFeed;
 class EtcdCrossCheck;
 class EtcdGateway;
 class EtcdIndexCheck;
+class PastReader;
 
 // The real etcd, through its JSON gateway and mutual TLS.
 class EtcdStore final : public CheckedStore, public HasStoreHealth {
@@ -43,7 +43,7 @@ class EtcdStore final : public CheckedStore, public HasStoreHealth {
 
   std::unique_ptr<EtcdGateway> gateway_;
   std::vector<std::unique_ptr<EtcdGateway>> members_;  // Each talks to one member only.
-  std::deque<Mutex> past_reads_;                       // By member.
+  std::vector<std::unique_ptr<PastReader>> pasts_;     // By member.
   std::unique_ptr<EtcdCrossCheck> cross_check_;
   std::unique_ptr<EtcdIndexCheck> index_check_;  // Only for a lone member.
   std::map<std::string, std::shared_ptr<CheckedFeed>> feeds_;

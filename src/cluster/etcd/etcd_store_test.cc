@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "cluster/etcd/etcd_gateway.h"
+#include "cluster/etcd/past_reader.h"
 #include "core/runtime/future.h"
 #include "core/runtime/promise.h"
 #include "core/system/posix_disk.h"
@@ -117,6 +118,35 @@ TEST_F(OneMember, AReadGoesThroughTheLogAndChangesNothing) {
     EXPECT_EQ(read.revision, revision);
   }
   EXPECT_GE(log_length(), before + 2);
+}
+
+TEST_F(OneMember, ReadsOfThePastShareCallsAndFailOnlyByThemselves) {
+  std::vector<Revision> revisions;
+  for (int i = 0; i < 20; ++i) {
+    revisions.push_back(PutOnce("a", std::to_string(i)));
+  }
+  EtcdGateway gateway(loop_, credentials_, etcd_.endpoints());
+  PastReader past(gateway);
+  // A write follows each answer, so only answers of one call show the same present revision.
+  const auto count_calls = [&](size_t compacted) -> Task<size_t> {
+    Gather<MetaStore::Changes> reads;
+    for (size_t i = 0; i < revisions.size(); ++i) {
+      reads.Add(i, past.Read("a", revisions[i]));
+    }
+    std::set<Revision> presents;
+    while (auto read = co_await reads.Next()) {
+      EXPECT_EQ(read->result.Is(Fault::kInvalid), read->tag < compacted);
+      if (read->tag < compacted) continue;
+      EXPECT_EQ(read->result->records.at(0).revision, revisions[read->tag]);
+      presents.insert(read->result->through);
+      co_await Insist({.put = {{"b", ""}}});
+    }
+    co_return presents.size();
+  };
+  EXPECT_LE(loop_.Run(count_calls(0)), 2);
+  loop_.Run(gateway.Post(EtcdGateway::Kind::kWrite, "/v3/kv/compaction",
+                         fmt::format(R"({{"revision":{}}})", revisions[5])));
+  loop_.Run(count_calls(5));
 }
 
 TEST_F(OneMember, OutOfSpaceItRefusesWritesWithTheCauseAndAnswersReads) {

@@ -110,8 +110,10 @@ Json ToJson(const PeerReport& peer) {
 }
 
 Json ToJson(const SourceReport& source) {
-  return WithLag(source.lag,
-                 {FIELD(source, name), FIELD(source, backlog_ms), FIELD(source, bytes_per_second), {"holds_all_keys", source.filter.prefixes.empty()}});
+  return WithLag(source.lag, {FIELD(source, name),
+                              FIELD(source, backlog_ms),
+                              FIELD(source, bytes_per_second),
+                              {"holds_all_keys", source.filter.prefixes.empty()}});
 }
 
 Json ToJson(const Advice& advice) {

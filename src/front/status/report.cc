@@ -63,7 +63,9 @@ bool IsOldCopy(const Branch& branch) {
 // their parents lack.
 std::vector<Holding> WithOpenBranches(const Survey& survey, std::vector<Holding> claims) {
   Branches open = survey.view.settings.branches;
-  std::erase_if(open.all, [](const Branch& one) { return one.stage != Branch::Stage::kOpen && !IsOldCopy(one); });
+  std::erase_if(open.all, [](const Branch& one) {
+    return one.stage != Branch::Stage::kOpen && !IsOldCopy(one);
+  });
   for (const Holding& claim : FindClaims(survey, open.Logs(survey.view.settings.logs))) {
     if (claim.log == nullptr || !claim.log->has_lost) claims.push_back(claim);
   }
