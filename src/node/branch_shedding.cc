@@ -54,11 +54,29 @@ std::optional<Branch> NextToGo(const View& view, const RoomFacts& facts) {
   return *first;
 }
 
-// Null unless the reseed has emptied the logs, and nobody has promoted the cluster since.
-const Branch* OldCopyOfStandby(const Settings& settings) {
+// Null while the reseed has yet to empty the logs.
+const Branch* OldCopyAfterReseed(const Settings& settings) {
   const Branch* branch = settings.branches.Named(kOldCopyBranch);
   const bool is_it = branch != nullptr && branch->port_offset == 0;
-  return is_it && settings.role.Is<roles::Standby>() ? branch : nullptr;
+  return is_it && (settings.role.Is<roles::Standby>() || settings.TakesWrites()) ? branch : nullptr;
+}
+
+// Whether all that the old copy has is in the new one, or in the export of the reseed. Another
+// source may have finished the seed, or the log may have been given up.
+bool Supplants(const LogDescription& log, const LogDescription& old) {
+  const Position end = old.end.position;
+  if (end == 0) return true;
+  const Term& was = old.history.TimesAt(end);
+  const Term& now = log.history.TimesAt(log.end.position);
+  if (log.end.position >= end && log.history.Has(end, was.id)) return true;
+  const auto follows_loss = [&](const Term& one) {
+    return log.history.HasLossAfter(one.first - 1);
+  };
+  if (was.founder != now.founder || std::ranges::any_of(log.history.terms, follows_loss))
+    return false;
+  if (was.era == now.era) return log.history.At(end) == nullptr && was.stamp == now.stamp;
+  // A primary's own fork was exported against the reign that deposed it.
+  return was.tags.empty() && now.era == was.era + 1;
 }
 
 // As far as the view can tell.
@@ -66,7 +84,7 @@ bool OneMayBeDue(const View& view) {
   if (view.settings.branches.all.empty() || IsMarkedAsRestored(view)) return false;
   RoomFacts worst = RoomOf(view);
   worst.history_is_spent = true;
-  return NextToGo(view, worst).has_value() || OldCopyOfStandby(view.settings) != nullptr;
+  return NextToGo(view, worst).has_value() || OldCopyAfterReseed(view.settings) != nullptr;
 }
 
 class Shedder final : public BranchDropper {
@@ -123,11 +141,16 @@ class Shedder final : public BranchDropper {
   // Yields whether a new copy has taken its place.
   Task<bool> DropOldCopy() {
     const Settings seen = settings();
-    const Branch* old = OldCopyOfStandby(seen);
+    const Branch* old = OldCopyAfterReseed(seen);
     if (old == nullptr) co_return false;
     for (uint32_t log = 0; log < seen.logs; ++log) {
       auto parent = co_await Try(CallOwner(DescribeLog{LogId{log}, seen.version}));
       if (!parent.ok() || !HoldsACopy(*parent)) co_return false;
+      if (!old->HasLogs()) continue;
+      const LogId id = old->LogFor(LogId{log});
+      auto kept = co_await Try(CallOwner(DescribeLog{id}));
+      if (kept.ok() && !Supplants(*parent, *kept)) co_return false;
+      if (!kept.ok() && !(co_await FindLostLogs(*old)).contains(id)) co_return false;
     }
     co_await Update([&](Settings& next) { BeginDrop(next.branches, old->number); });
     co_return true;

@@ -88,8 +88,8 @@ void AdviseOnBranches(const Report& report, AdviceList& advice) {
   if (report.keeps_old_copy) {
     advice.push_back({Severity::kNote, "branch",
                       "Branch before-reseed has what this cluster held before its reseed.",
-                      "Harbor drops it once the new copy is whole. If the source is lost first, "
-                      "save it with `harbor export --before-reseed`."});
+                      "Harbor drops it once the new copy has all of it. If that does not come, "
+                      "save it with `harbor export --before-reseed`, and then drop it."});
   }
   for (const std::string& name : report.branches) {
     advice.push_back(

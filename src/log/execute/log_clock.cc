@@ -29,6 +29,11 @@ int64_t SetbackOf(SpellId spell, const Term& term) {
   return gap != term.gaps.remembered.end() ? gap->setback_ms : 0;
 }
 
+bool APeerDeniesDate(const ClusterClock& site) {
+  const MsRange peers = site.PeersAheadOfDate();
+  return !ClocksAgree(peers.least_ms, 0) || !ClocksAgree(peers.most_ms, 0);
+}
+
 }  // namespace
 
 LogClock::LogClock(LogContext& context, Directory& directory, LogEntries& entries)
@@ -153,7 +158,8 @@ LogClock::Timing LogClock::Wanted() const {
   if (behind_ms > kClockToleranceMs) timing.lead_ms += behind_ms;
   KeepDate(term, timing);
   Measure(timing);
-  timing.gaps.date_is_denied = IsDateDenied();
+  // A peer that is promoted would end a gap by its own date.
+  timing.gaps.date_is_denied = IsDateDenied() || APeerDeniesDate(site());
   return timing;
 }
 
@@ -356,8 +362,7 @@ void LogClock::Settle(SpellId spell, std::optional<int64_t> total_ms) {
          "the cluster's date differs from its machines' clocks, so it cannot tell the length; wait "
          "until `harbor status` names no clock, or give the length with --outage");
   }
-  const MsRange peers = site().PeersAheadOfDate();
-  if (!total_ms && (!ClocksAgree(peers.least_ms, 0) || !ClocksAgree(peers.most_ms, 0))) {
+  if (!total_ms && APeerDeniesDate(site())) {
     Fail(Fault::kRefused,
          "the cluster's date differs from another site's clocks, so it cannot tell the length; "
          "correct the clocks, or give the length with --outage");

@@ -418,8 +418,11 @@ TEST_P(Jump, OfTheStandbyThatABootCorrectsExpiresTheRightKeysAtAPromotion) {
     };
     EXPECT_FALSE(clocks.Try(dr, false, read).ok());
     clocks.RunFor(kNtpWait);
-    EXPECT_TRUE(clocks.Has(dr, "lease"));
     EXPECT_FALSE(clocks.Has(dr, "token"));
+    // Nothing tells it that the boot has corrected its clocks, so the dates bound nothing.
+    EXPECT_EQ(clocks.FateOf(dr, "lease"), LogTime::Fate::kInDoubt);
+    ASSERT_TRUE(clocks.SettleOutage(dr, 0).ok());
+    EXPECT_TRUE(clocks.Has(dr, "lease"));
   }
 }
 

@@ -127,6 +127,24 @@ TEST(Gap, MayBeAsLongAsEitherPeersClocksSay) {
   EXPECT_TRUE(cut.SettleOutage(cut.primary()).Is(Fault::kRefused));
 }
 
+TEST(Gap, IsNotBoundedByADateThatThePromotedPeerDeniedBeforeIt) {
+  for (const Duration skew : {-8min, 30min}) {
+    Clocks clocks;
+    Site& dr = clocks.dr();
+    clocks.Skew(dr, skew);
+    clocks.SetFor(clocks.primary(), "token", 5min);
+    clocks.RunFor(10s);
+    clocks.Stop(clocks.primary(), /*new_boot=*/true);
+    clocks.Stop(dr, /*new_boot=*/true);
+    clocks.RunFor(10min);
+    dr.BootStopped();
+    Operator user(clocks);
+    user.Complete("promote", [&] { return user.Promote(dr, /*consistent=*/false); });
+    EXPECT_EQ(clocks.FateOf(dr, "token"), kInDoubt);
+    EXPECT_TRUE(clocks.SettleOutage(dr).Is(Fault::kRefused));
+  }
+}
+
 TEST(Gap, IsNotBoundedByADateThatTheMachinesDeniedBeforeIt) {
   Clocks clocks(TwoLogs(Topology::kAlone));
   Site& site = clocks.primary();

@@ -1,0 +1,13 @@
+# A promoted peer forgot that the two sites' dates had differed
+
+**Found by** a model that checked a record of clients' requests under wrong clocks.
+
+**Showed** Both sites lost power, and DR was promoted. With DR's clocks 10 s behind, a key was served 9.9 s late. With the primary's an hour behind, `settle-outage --yes` counted an hour too much.
+
+**Cause** The gap began at the old primary's date and ended at DR's. A term recorded only whether the primary's own machines denied its date.
+
+**Fix** It also records a peer's denial, in the same flag. The dates then neither bound the gap nor settle it.
+
+**Test** `Gap.IsNotBoundedByADateThatThePromotedPeerDeniedBeforeIt`, which failed before.
+
+**Cost** If the sites' clocks differ by over a second and both lose power, all older keys with deadlines give errors until `settle-outage --outage`.
