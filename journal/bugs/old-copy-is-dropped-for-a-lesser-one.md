@@ -6,7 +6,7 @@
 
 **Cause** Any whole copy counted as its replacement.
 
-**Fix** `Supplants` compares the two. The new copy must have the old one's last entry, or be of the reign that deposed the old one's writer, with no accepted loss. So a primary can drop it too.
+**Fix** `Supplants` compares the two. The new copy must have the old one's last entry, or be of the reign that deposed the old one's writer, with no accepted loss. So a primary can drop it too. The new test then showed that a second reseed replaced the branch, so that compares them as well.
 
 **Rejected** Storing the source's reign in the branch. That is exact, but would have to wait for level 3.
 

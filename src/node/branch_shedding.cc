@@ -61,24 +61,6 @@ const Branch* OldCopyAfterReseed(const Settings& settings) {
   return is_it && (settings.role.Is<roles::Standby>() || settings.TakesWrites()) ? branch : nullptr;
 }
 
-// Whether all that the old copy has is in the new one, or in the export of the reseed. Another
-// source may have finished the seed, or the log may have been given up.
-bool Supplants(const LogDescription& log, const LogDescription& old) {
-  const Position end = old.end.position;
-  if (end == 0) return true;
-  const Term& was = old.history.TimesAt(end);
-  const Term& now = log.history.TimesAt(log.end.position);
-  if (log.end.position >= end && log.history.Has(end, was.id)) return true;
-  const auto follows_loss = [&](const Term& one) {
-    return log.history.HasLossAfter(one.first - 1);
-  };
-  if (was.founder != now.founder || std::ranges::any_of(log.history.terms, follows_loss))
-    return false;
-  if (was.era == now.era) return log.history.At(end) == nullptr && was.stamp == now.stamp;
-  // A primary's own fork was exported against the reign that deposed it.
-  return was.tags.empty() && now.era == was.era + 1;
-}
-
 // As far as the view can tell.
 bool OneMayBeDue(const View& view) {
   if (view.settings.branches.all.empty() || IsMarkedAsRestored(view)) return false;
@@ -234,6 +216,22 @@ class Shedder final : public BranchDropper {
 };
 
 }  // namespace
+
+bool Supplants(const LogDescription& log, const LogDescription& old) {
+  const Position end = old.end.position;
+  if (end == 0 || !old.whole) return true;
+  const Term& was = old.history.TimesAt(end);
+  const Term& now = log.history.TimesAt(log.end.position);
+  if (log.end.position >= end && log.history.Has(end, was.id)) return true;
+  const auto follows_loss = [&](const Term& one) {
+    return log.history.HasLossAfter(one.first - 1);
+  };
+  if (was.founder != now.founder || std::ranges::any_of(log.history.terms, follows_loss))
+    return false;
+  if (was.era == now.era) return log.history.At(end) == nullptr && was.stamp == now.stamp;
+  // A primary's own fork was exported against the reign that deposed it.
+  return was.tags.empty() && now.era == was.era + 1;
+}
 
 bool HoldsACopy(const LogDescription& log) { return log.whole && log.end.position > 0; }
 
