@@ -219,3 +219,11 @@ def test_a_follower_stores_nothing_while_its_folder_is_away(init_site, tmp_path)
     finally:
         agent.kill()
         agent.wait()
+
+
+def test_a_folder_in_a_backup_is_ignored(init_site, tmp_path):
+    site = init_site("east", "--role", "primary", "--code", "3x", "--nodes", 3, "--logs", 1)
+    site.start_all().client().call("SET", "a", 1)
+    site.run("backup", "run", "--to", tmp_path / "backup")
+    (tmp_path / "backup/packs/@eaDir").mkdir()
+    site.run("backup", "run", "--to", tmp_path / "backup")

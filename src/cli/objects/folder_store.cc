@@ -25,6 +25,7 @@ ObjectStore::Sizes ListFiles(const fs::path& root, const std::string& folder) {
   ObjectStore::Sizes sizes;
   std::error_code error;
   for (fs::directory_iterator next(root / folder, error), end; next != end; next.increment(error)) {
+    if (next->is_directory(error)) continue;  // A NAS may add its own.
     const uint64_t size = next->file_size(error);
     Check(error, "read", next->path());
     if (!error) sizes[folder + "/" + next->path().filename().string()] = size;
