@@ -21,11 +21,12 @@ constexpr Duration kStillness = 3s;
 constexpr size_t kMostSteps = 32;
 
 // After the earliest entry that one of them goes on from.
-std::optional<MoveHold> HoldFor(const std::map<RoundId, Chain>& chains) {
+std::optional<MoveHold> HoldFor(LogId log, const std::map<RoundId, Chain>& chains,
+                                const std::set<ChainId>& broken) {
   std::optional<LogPoint> after;
   WallMs reached_ms = 0;
   for (const auto& [began, chain] : chains) {
-    if (chain.IsWhole()) reached_ms = chain.end_date_ms;
+    if (chain.IsWhole() && !broken.contains({log, began})) reached_ms = chain.end_date_ms;
     if (chain.stage == Stage::kEnded) continue;
     if (!after || chain.end.position < after->position) after = chain.end;
   }
@@ -280,7 +281,7 @@ Task<> ChainCopier::CopyEntries(LogId log) {
 Task<> ChainCopier::MoveHolds(Chains saved) {
   std::vector<MoveHold> moves;
   for (const auto& [log, chains] : saved) {
-    std::optional<MoveHold> move = HoldFor(chains);
+    std::optional<MoveHold> move = HoldFor(log, chains, writer_.broken());
     if (!move) continue;
     move->log = log;
     move->hold = hold_;

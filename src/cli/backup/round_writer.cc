@@ -100,6 +100,7 @@ Task<> RoundWriter::EndBrokenChains() {
   co_await Save();
   for (const ChainId& chain : std::views::keys(losses)) {
     co_await StoreBreak(store_, chain);
+    broken_.insert(chain);
   }
 }
 
@@ -129,6 +130,7 @@ void RoundWriter::Learn(const BackupContents& news) {
   DropPruned(chains_, news.horizons);
   widenings_.insert(news.widenings.begin(), news.widenings.end());
   checked_.insert(news.checked.begin(), news.checked.end());
+  broken_.insert(news.broken.begin(), news.broken.end());
   open_.covers.clear();
   for (const RoundId& other : news.rounds) {
     open_.round.stamp = std::max(round().stamp, other.stamp);

@@ -45,6 +45,7 @@ class RoundWriter {
   Task<> SaveAndLook();
   // Saves, and ends the chains of which the store has lost something.
   Task<> EndBrokenChains();
+  const std::set<ChainId>& broken() const { return broken_; }
 
  private:
   Task<Chains> EndRound(std::optional<BackupContents> news);
@@ -54,6 +55,7 @@ class RoundWriter {
   Task<> Store(BackupManifest manifest);
 
   ObjectStore& store_;
+  std::set<ChainId> broken_;
   LossFinder losses_{store_};
   Chains chains_;
   Widenings widenings_;

@@ -54,7 +54,8 @@ Task<std::optional<WallMs>> LatestDateOf(ObjectStore& store, const BackupContent
   if (const std::optional<DateSpan> latest = contents.Latest()) co_return latest->through_ms;
   Transfer unseen;
   Result<FoundPoint> found = co_await Try(FindRestorePoint(store, contents, {}, unseen));
-  if (found.Is(Fault::kNotFound)) co_return std::nullopt;
+  const bool is_known_broken = found.Is(Fault::kCorrupt) && !contents.broken.empty();
+  if (found.Is(Fault::kNotFound) || is_known_broken) co_return std::nullopt;
   co_return found->point.date_ms;
 }
 

@@ -1,6 +1,7 @@
 // Damaged objects, and pruning.
 
 #include "testkit/simulator/backup_fixture.h"
+#include "testkit/simulator/lost_extents.h"
 
 namespace harbor::simulate {
 namespace {
@@ -135,6 +136,17 @@ TEST(DamagedBackups, ARunFailsUntilItsNewChainsHavePassedTheBrokenOnes) {
   run.Must(run.BackUp());
   run.Must(run.Restore());
   run.ExpectRestored(written);
+}
+
+TEST(DamagedBackups, TheirSiteShowsNoTimeUntilItHasNewBases) {
+  Backups run;
+  run.WriteToAll();
+  run.Must(run.BackUp());
+  const auto shown_ms = [&] { return StateOf(run, run.dr()).past.pins.begin()->second.backup_ms; };
+  ASSERT_GT(shown_ms(), 0);
+  std::erase_if(run.store.objects, [](const auto& one) { return one.first.starts_with("packs"); });
+  Start(run.commands, run.Follow({.every = 1s, .bytes_per_second = 20}));
+  run.Await("no time", [&] { return shown_ms() == 0; });
 }
 
 TEST(DamagedBackups, AFollowerGetsPastTheLossOfItsNewestManifest) {
