@@ -11,19 +11,23 @@ cleanly with 321 of 400 keys. So does a single scan that opens each connection o
 Each start that another node saw before the move, and that this node has not seen, fails one such `SCAN 0` here, up to two. It also fails while an owner does not answer.
 Starts no longer count once that scan has started again after the move. The next live node keeps a copy of the starts, and gives it back after a restart. It answers for that node while that has no log, which a model found to be missing at first.
 
+Those counts miss a scan whose slot map was already outdated, and we argued that nothing could find it. A model that reviewed this pointed out that nodes hand out the maps.
+So each node now notes when a user and host last read one, and which owners it named. After a move or its own start, a node asks all others for that. `SCAN 0` fails for as long as the newest map lacks an owner that the host has not scanned either.
+It fails once if that map is from the hour before the move, whatever the counts say. It also fails once on a node that has restarted with no history, if a scan had begun elsewhere.
+
 **Test** `BegunScansTest.*`, and the two scans of `test_moves_under_clients.py`, which fail on 0.4.0.
 We also had 45 slow scanners open a new connection to each node, through eight restarts. On 0.4.0, 41 scans missed keys and 172 were whole. With the fix, in two runs, 0 and 4 missed keys, and 125 and 134 were whole.
 Those 4 were not traced. They may have begun just before, while a node still ran 0.4.0.
 
 **Wrong guesses** At first every unmatched start counted. Then each try that had failed during the move cost another, and only one scan of that load got through.
 
-**Cost** One call to each owner after a move, and up to five copies a second while scans begin. A scan that was given up can cause a needless error within an hour of a move.
+**Cost** After a move, one call to each owner, one to each node for each host that scans, and up to five copies a second while scans begin. A scan that was given up can cause a needless error within an hour of a move.
 
 ## What is left
 
-1. One of several alike scans from a host takes another's error. `OpenBugOfScans.OneThatStartsAgainTakesTheErrorOfAnotherThatIsAlike` is expected to fail.
-2. The slot map was already outdated when the scan began, and lacks a node. An old connection gets one error, and a new one none.
-3. The counts are off: a node restarted before its first scan or together with the one that had its copy, has seen 4,096 starts since, or earlier had alike scans that skipped the other node (`OpenBugOfScans.AnEarlierRunThatSkippedANodeHidesAnOvertakenOne`). Or the move is over an hour old.
+1. One of several alike scans from a host takes another's error. `OpenBugOfScans.OneThatStartsAgainTakesTheErrorOfAnotherThatIsAlike` is expected to fail. At most three get one.
+2. The scan's map is outdated, but its host has read a newer one. An old connection gets one error, and a new one none. `OpenBugOfScans.AnothersNewMapHidesAnOutdatedOne` is expected to fail.
+3. The evidence is gone. A node that may have given out a map has restarted, so the scan fails at most once. Or the host has read a newer map and the counts are off too: a node restarted together with the one that had its copy, has seen 4,096 starts since, or earlier had alike scans that skipped the other node. Or the scan has run for over an hour.
 
 **No complete fix exists for 1 and 2** that keeps three things: a node has one address, a scan of a quiet cluster returns each key once, and a client that starts again gets through in the end.
 

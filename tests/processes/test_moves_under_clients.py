@@ -17,6 +17,7 @@ def site(init_site):
     site = init_site("east", "--role", "primary", "--nodes", 4, "--code", "3x", "--logs", 8)
     site.start_all()
     wait_until(lambda: is_balanced(site), "a balance")
+    call(min(nodes(site).values()), "CLUSTER", "SLOTS")
     return site
 
 

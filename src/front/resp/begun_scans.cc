@@ -7,9 +7,8 @@ namespace harbor::resp {
 namespace {
 
 constexpr size_t kMostStarts = 4096;
-// A scan that was given up looks overtaken too. These bound the errors that it causes.
+// A scan that was given up looks overtaken too. This bounds the errors that it causes.
 constexpr int kMostAlike = 2;
-constexpr Duration kLongestScan = 1h;
 
 Instant Before(Instant time, uint64_t age_ms) { return time - std::chrono::milliseconds(age_ms); }
 

@@ -33,6 +33,8 @@ class BegunScans {
   // its own.
   using Ask = std::function<Task<std::vector<ScanHistory>>(NodeId)>;
 
+  static constexpr Duration kLongestScan = 1h;
+
   explicit BegunScans(LogRouter& router) : router_(router) {}
 
   // Until then, and on a branch's port, no scan counts as overtaken.
@@ -41,6 +43,7 @@ class BegunScans {
   // Takes up the history of this node's last process. Of several copies, the latest counts.
   void Inherit(const ScanHistory& earlier);
   // These are of its history.
+  bool knows_past() const { return complete_since_ < started_; }
   uint64_t changes() const { return changes_; }
   Signal& changed() { return changed_; }
 

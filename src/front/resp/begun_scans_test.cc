@@ -16,12 +16,29 @@ class BegunScansTest : public SessionTest {
     router.SetOwner(1, "there");
     other.emplace(router, options);
     node().begun_scans.Connect([this](NodeId) { return AskOther(); });
+    node().map_readers.Connect([this](NodeId, uint64_t sender) { return VisitsThere(sender); });
     world.RunFor(1s);
   }
 
   Task<std::vector<ScanHistory>> AskOther() {
     if (failure) Fail(*failure, "no answer");
     co_return std::vector{other->begun_scans.History()};
+  }
+
+  Task<LastVisits> VisitsThere(uint64_t sender) {
+    if (failure) Fail(*failure, "no answer");
+    co_return other->map_readers.VisitsOf(sender);
+  }
+
+  void ReadMapThere() { Caller(world, *other).Ask("CLUSTER SLOTS"); }
+
+  void ReadMapThatLacksTheOther() {
+    router.Open(1);
+    world.RunFor(1s);
+    ReadMapThere();
+    router.Close(1);
+    router.SetOwner(1, "there");
+    world.RunFor(2h);
   }
 
   void ScanThere(const std::string& scan = "SCAN 0") {
@@ -101,12 +118,46 @@ TEST_F(BegunScansTest, SilenceIsNoAllClearButAnEarlierReleaseStopsNoScan) {
   EXPECT_FALSE(IsRefusedHere());
 }
 
-using OpenBugOfScans = BegunScansTest;
+TEST_F(BegunScansTest, EveryScanFailsWhileItsMapLacksAnOwner) {
+  ReadMapThatLacksTheOther();
+  for (int i = 0; i < 5; ++i) {
+    EXPECT_TRUE(IsRefusedHere());
+  }
+  ReadMapThere();
+  EXPECT_FALSE(IsRefusedHere());
+}
 
-TEST_F(OpenBugOfScans, AnEarlierRunThatSkippedANodeHidesAnOvertakenOne) {
+TEST_F(BegunScansTest, AProgramThatScansThatOwnerNeedsNoMap) {
+  ReadMapThatLacksTheOther();
+  Caller(world, *other).Ask("SCAN 0");
+  EXPECT_FALSE(IsRefusedHere());
+}
+
+TEST_F(BegunScansTest, AnEarlierRunThatSkippedANodeHidesNoneWithAnOldMap) {
   ASSERT_FALSE(IsRefusedHere());
+  ReadMapThere();
   ScanThere();
   SwapLogs();
+  EXPECT_TRUE(IsRefusedHere());
+  EXPECT_FALSE(IsRefusedHere());
+}
+
+TEST_F(BegunScansTest, AFirstScanHearsThatANodeHasRestarted) {
+  ScanThere();
+  world.RunFor(1s);
+  Node restarted(router, options);
+  restarted.map_readers.Connect([this](NodeId, uint64_t sender) { return VisitsThere(sender); });
+  world.RunFor(1min);
+  EXPECT_THAT(Caller(world, restarted).Ask("SCAN 0"), StartsWith("-ERR logs are moving"));
+  EXPECT_THAT(Caller(world, restarted).Ask("SCAN 0"), StartsWith("*2"));
+}
+
+// In each, another client on that host passes for the scanner.
+using OpenBugOfScans = BegunScansTest;
+
+TEST_F(OpenBugOfScans, AnothersNewMapHidesAnOutdatedOne) {
+  ReadMapThatLacksTheOther();
+  ReadMapThere();
   const bool is_refused = IsRefusedHere();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
 }

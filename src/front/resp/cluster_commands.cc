@@ -147,6 +147,7 @@ void ReplyMap(Client& client, Args args, Reply& reply) {
     kRender(primary ? *primary : SlotMapOf(node.view(), self),
             {primary ? std::nullopt : std::optional(self), node.options.tls}, fresh);
   }
+  if (primary == nullptr && kRender != RenderInfo) node.map_readers.NoteRead(client.Sender());
   reply.Encoded(encoded);
 }
 

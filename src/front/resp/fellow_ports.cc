@@ -12,6 +12,14 @@ struct ListScans {
   HARBOR_FIELDS();
 };
 
+struct ReadVisits {
+  static constexpr std::string_view kMethod = "clients.visits";
+  using Reply = LastVisits;
+
+  uint64_t sender = 0;
+  HARBOR_FIELDS(sender);
+};
+
 struct NoteLostWatches {
   static constexpr std::string_view kMethod = "clients.lost_watches";
   using Reply = Empty;
@@ -29,6 +37,10 @@ Task<ListScans::Reply> HistoriesAt(const Node& node) {
 Task<ListScans::Reply> AskForHistories(const Node& node, Cluster& cluster, NodeId to) {
   if (to == cluster.self()) co_return node.scan_copies.OfFormerOwners();
   co_return co_await cluster.Call(to, ListScans{}, kCall);
+}
+
+Task<LastVisits> VisitsAt(const Node& node, ReadVisits request) {
+  co_return node.map_readers.VisitsOf(request.sender);
 }
 
 Task<Empty> NoteAll(LostWatches& watches, NoteLostWatches request) {
@@ -53,6 +65,10 @@ Task<Empty> ReceiveScans(ScanCopies& copies, CopyScans request) {
 void ConnectFellowPorts(Node& node, Cluster& cluster, RpcServer& server) {
   server.Handle<ListScans>([&node](ListScans) { return HistoriesAt(node); });
   node.begun_scans.Connect(std::bind_front(AskForHistories, std::cref(node), std::ref(cluster)));
+  server.Handle<ReadVisits>(std::bind_front(VisitsAt, std::cref(node)));
+  node.map_readers.Connect([&cluster](NodeId to, uint64_t sender) {
+    return cluster.Call(to, ReadVisits{sender}, kCall);
+  });
   server.Handle<NoteLostWatches>(std::bind_front(NoteAll, std::ref(node.jobs->lost_watches)));
   node.watch_relay.Connect([&cluster](NodeId to, const std::vector<LostWatch>& watches) {
     return cluster.Call(to, NoteLostWatches{watches}, kCall);

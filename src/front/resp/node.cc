@@ -101,6 +101,7 @@ void Node::CountWrites(uint32_t writes, Duration latency) {
 Task<> Node::FollowChanges() {
   while (true) {
     view_replies.clear();
+    map_readers.NoteNewView();
     const std::vector<LogId> before = std::exchange(own_logs_, {});
     for (uint32_t number = 0; number < view().settings.logs; ++number) {
       const LogId log{number};
@@ -118,6 +119,7 @@ Task<> Node::FollowChanges() {
 
 void Node::NoteLoss() {
   last_loss_ = Now();
+  map_readers.NoteMove();
   begun_scans.NoteMove(Now() + kStaleMapTime);
   for (const auto& [id, client] : clients) {
     client->LoseWatchesOfMovedLogs();

@@ -269,13 +269,19 @@ std::optional<uint64_t> NameOfScan(const Client& client, const ScanOptions& opti
 
 // A log could go from a node that the client has yet to scan to one that it has finished. The error
 // is none that libraries retry, since they would go on with this node alone.
-void RequireNoMove(Client& client, std::optional<uint64_t> starting) {
-  bool may_miss = !LogsStay(client);
+void RequireNoMove(Client& client, std::optional<uint64_t> starting, MapReaders::Verdict map) {
+  bool may_miss = !LogsStay(client) || map != MapReaders::Verdict::kSound;
   if (starting) {
     may_miss |= client.node.begun_scans.MayBeOvertaken(*starting);
     client.node.begun_scans.NoteStart(*starting, may_miss);
   }
   if (!may_miss) return;
+  if (map == MapReaders::Verdict::kLacksOwner) {
+    Reject(
+        "ERR logs are moving to a node that your slot map lacks; read the map again, as with "
+        "CLUSTER "
+        "SLOTS, and start from 0 on every node");
+  }
   Reject(
       "ERR logs are moving between nodes, so SCAN could miss keys; start again from 0 on every "
       "node, or use HARBOR.SCAN");
@@ -287,7 +293,11 @@ Task<> Scan(Client& client, Args args, Reply& reply) {
   const uint64_t cursor = CursorArg(args[1]);
   const ScanOptions options = ParseOptions(args.subspan(2), Type::kNone);
   const auto starting = cursor == 0 ? NameOfScan(client, options) : std::nullopt;
-  if (starting) co_await node.begun_scans.Count(*starting);
+  auto map = MapReaders::Verdict::kSound;
+  if (starting) {
+    map = co_await node.map_readers.Judge(client.Sender(), node.begun_scans.knows_past());
+    co_await node.begun_scans.Count(*starting);
+  }
   const std::vector<uint32_t> logs = ShownLogs(node);
   const Bytes subject = fmt::format("logs {}", fmt::join(logs, " "));
   Cursors::Place place = cursor == 0 ? Cursors::Place{subject} : cursors.Load(cursor);
@@ -295,7 +305,7 @@ Task<> Scan(Client& client, Args args, Reply& reply) {
   if (client.BelongsElsewhere()) {
     Reject("ERR this node is not the primary's; read the slot map, and start SCAN again from 0");
   }
-  RequireNoMove(client, starting);
+  RequireNoMove(client, starting, map);
 
   std::vector<Bytes> keys;
   // Goes on to further logs until the page is full, so that a small node is scanned in one call.
