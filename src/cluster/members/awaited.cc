@@ -63,7 +63,7 @@ bool Reigns(const Settings& settings) {
 
 bool IsNewsTo(const Settings& settings, const AwaitedPeers& heard) {
   if (heard.ruled.reign.founder != settings.founder()) return false;
-  if (heard.ruled.reign == settings.renounced) return false;
+  if (settings.HasRenounced(heard.ruled.reign)) return false;
   return !settings.awaited || heard.ruled.IsAfter(settings.awaited->ruled);
 }
 

@@ -17,6 +17,8 @@ using roles::Rebuilt;
 using roles::Restoring;
 using roles::Standby;
 
+constexpr size_t kMostRenounced = 64;
+
 template <class... States>
 bool IsIn(const Settings& settings) {
   return (settings.role.Is<States>() || ...);
@@ -79,7 +81,7 @@ void Apply(Settings& settings, const events::Hear& event) {
   // A cluster that follows nothing yet is in its own first era, or in none.
   const ClusterId founder = settings.LeadsFirstEra() ? settings.id : event.reign.founder;
   const Reign known = settings.followed.empty() ? Reign{founder, settings.era} : settings.followed;
-  if (IsIn<Founding>(settings) || event.reign.empty() || event.reign == settings.renounced) return;
+  if (IsIn<Founding>(settings) || event.reign.empty() || settings.HasRenounced(event.reign)) return;
   if (event.reign.Supersedes(known)) {
     if (IsIn<Primary, Pausing>(settings)) Enter(settings, Deposed{});
     Follow(settings, event.reign, event.leader);
@@ -90,7 +92,7 @@ void Apply(Settings& settings, const events::Hear& event) {
 
 void Apply(Settings& settings, const events::Join& event) {
   const Reign& followed = settings.followed;
-  if (!settings.TakesEntries() || event.reign.empty() || event.reign == settings.renounced) return;
+  if (!settings.TakesEntries() || event.reign.empty() || settings.HasRenounced(event.reign)) return;
   if (event.reign.IsForeignTo(followed) || followed.Supersedes(event.reign)) return;
   Follow(settings, event.reign, event.leader);
 }
@@ -165,10 +167,12 @@ void Apply(Settings& settings, const events::StepDown& event) {
 
 void Renounce(Settings& settings, const std::string& leader) {
   // Its own peers may have followed that reign, and would tell it of that again.
-  const bool can_store = settings.level >= FormatLevel::kSafeguards && !settings.renounced;
   const auto is_another = [&](const Peer& peer) { return peer.name != leader; };
-  if (can_store) {
-    settings.renounced = settings.followed;
+  if (settings.level >= FormatLevel::kSafeguards) {
+    std::vector<Reign>& all =
+        settings.renounced ? *settings.renounced : settings.renounced.emplace();
+    if (all.size() == kMostRenounced) all.erase(all.begin());
+    all.push_back(settings.followed);
   } else if (std::ranges::any_of(settings.peers, is_another)) {
     Fail(Fault::kRefused, "{} has seen a later promotion than {}, and so may its peers have",
          settings.name, leader);

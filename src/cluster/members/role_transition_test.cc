@@ -203,7 +203,7 @@ TEST(Renouncing, IsRefusedIfItCannotBeStoredAndAPeerMayHaveFollowed) {
   receiver.level = FormatLevel::kSafeguards;
   receiver.peers = {{.name = "primary"}, {.name = "follower"}};
   EXPECT_EQ(Transition(receiver, yield).followed, kEarlier);
-  receiver.renounced = kReserved;
+  receiver.level = FormatLevel::kCollections;
   EXPECT_THROW(std::ignore = Transition(receiver, yield), Error);
   receiver.peers.pop_back();
   EXPECT_EQ(Transition(receiver, yield).followed, kEarlier);

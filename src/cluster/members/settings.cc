@@ -9,6 +9,10 @@ const Peer* Settings::FindPeer(std::string_view peer_name) const {
   return found == peers.end() ? nullptr : &*found;
 }
 
+bool Settings::HasRenounced(const Reign& reign) const {
+  return renounced && std::ranges::count(*renounced, reign) > 0;
+}
+
 HistoryPolicy Settings::KeptHistory() const {
   const bool has_stood_by = role.Is<roles::Standby>() || demotions > 0 || founder() != id;
   return history.value_or(HistoryPolicy{.keep_ms = has_stood_by ? 24h / 1ms : 0});

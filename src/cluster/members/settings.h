@@ -43,8 +43,8 @@ struct Settings {
   Added<AwaitedPeers> awaited;  // Its own word as the primary, or the latest that it has heard.
   // Of the reign that it follows, and of the one whose entries it holds. See reign_clock.h.
   Added<std::vector<ReignStart>> reign_starts;
-  // Its own reign as a peer that only receives, which it has given up and never follows again.
-  Added<Reign> renounced;
+  // Its latest reigns as a peer that only receives, which it has given up and never follows again.
+  Added<std::vector<Reign>> renounced;
   // A few of each peer's nodes. At other addresses, those are a copy of it.
   Added<std::map<std::string, std::vector<NodeId>>> peer_nodes;
 
@@ -57,6 +57,7 @@ struct Settings {
   // Of the history in which a primary begins an empty log.
   ClusterId founder() const { return followed.empty() ? id : followed.founder; }
   const Peer* FindPeer(std::string_view peer_name) const;
+  bool HasRenounced(const Reign& reign) const;
   // By default a day, in a cluster that is or has been a standby, and otherwise none.
   HistoryPolicy KeptHistory() const;
   // What a log binds: these, or for a branch's log those of a cluster with no peer, reign or

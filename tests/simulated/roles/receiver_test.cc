@@ -39,6 +39,19 @@ TEST(Receiver, RejoinsAfterItsPromotionThoughAnotherSiteFollowedThat) {
   }
 }
 
+TEST(Receiver, WithAPeerRejoinsAfterEachOfSeveralPromotions) {
+  Scenario scenario(MakePlan(Topology::kChain, {1, 2}));
+  scenario.world().fabric().receivers = {{"primary", "dr"}, {"primary", "far"}};
+  Crowd crowd(scenario);
+  for (int drill = 0; drill < 3; ++drill) {
+    *crowd.Run(crowd.Promote(scenario.dr(), /*force=*/true));
+    scenario.RunFor(5s);
+    *crowd.Run(crowd.Rejoin(scenario.dr(), scenario.primary(), /*reseed=*/true));
+    scenario.RunFor(10s);
+    scenario.AwaitWatermark(scenario.Status(scenario.primary()).last + 1);
+  }
+}
+
 TEST(Receiver, DoesNotLeaveAnothersLaterPromotion) {
   Scenario scenario(MakePlan(Topology::kChain, {1, 2}));
   sim::Fabric& fabric = scenario.world().fabric();
