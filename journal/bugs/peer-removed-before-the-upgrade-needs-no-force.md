@@ -14,4 +14,4 @@
 
 **Cost** Until then, a few more small calls every 2 s.
 
-**Attacked** A model found two more cases, which are open. A deposed primary trusts its own old word, though it knows of a later reign, and so needs no `--force`. And if a primary goes back to 0.4.0 and then resumes a peer, that peer keeps the unstored pause, and wrongly needs `--force`. This fix caused the second. `OpenBugOfTwoPromotions.ADeposedPrimaryTrustsItsOwnOldWord` shows the first.
+**Attacked** A model found two more cases. One was [a deposed primary](deposed-primary-needs-no-force.md). The other is open, and this fix caused it: if a primary goes back to 0.4.0 and then resumes a peer, that peer keeps the unstored pause, and wrongly needs `--force`.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/runtime/promise.h"
+#include "mirror/admission.h"
 #include "mirror/known_sites.h"
 
 namespace harbor {
@@ -20,17 +21,24 @@ bool HasReachedGoal(const LogDescription& log) {
 }
 
 std::string NotCaughtUp() {
-  return "it has not caught up since it was added, resumed or given a new primary";
+  return "it has not caught up since it was added, resumed or given a new primary, or lost entries";
 }
 
 std::string WhyMayLack(const Settings& own, const Word& word, const LogDescription& log) {
   const auto is_past = [&](const Ruling& ruling) { return own.followed.Supersedes(ruling.reign); };
   const bool has_goal = log.catch_up && !is_past(log.catch_up->since);
   if (has_goal && !HasReachedGoal(log)) return NotCaughtUp();
+  const bool is_deposed = own.role.Is<roles::Deposed>();
+  if (is_deposed && own.leader == own.name && own.followed.Supersedes(own.role.reserved())) {
+    return "another cluster was promoted too, and may have been the later";
+  }
   // A goal comes only from a primary that awaits this cluster, and may overtake its word.
-  if (!word || (has_goal && log.catch_up->since.IsAfter(word->ruled))) return "";
-  if (word->primary == own.name) return "";
-  if (is_past(word->ruled)) return "its latest primary has not been heard to wait for it";
+  if (has_goal && (!word || log.catch_up->since.IsAfter(word->ruled))) return "";
+  const Ruling held{ReignOf(log.settings, log.history, log.end.position)};
+  if (word ? is_past(word->ruled) : is_deposed && is_past(held)) {
+    return "its latest primary has not been heard to wait for it";
+  }
+  if (!word || word->primary == own.name) return "";
   const AwaitedPeers::Entry* entry = word->Find(own.name, own.id);
   if (entry == nullptr) {
     return fmt::format("it was no peer of {}: it was removed, or was fed only by a standby",
