@@ -8,19 +8,19 @@
 
 **Fix** A stamp is the one before, plus the age of that reign. Sites carry the age on their steady clocks, and count the boots that it has crossed. Each takes it from any site with fewer.
 
-A stamp whose age has crossed a boot is a guess. The invariant is that a guess decides nothing against the sites' own clocks. When two rivals meet, they compare how long ago each was promoted. If the winner is the older, or its stamp is still to come, it stops too, and the operator chooses.
+A stamp whose age has crossed a boot is a guess. **The invariant:** a primary goes on beside a site that holds another reign's entries only if it knew of that reign, or both stamps were measured from the same guess.
+So each reign records that guess, and the last 32 reigns that it knew of. Its successors inherit both. A site with outranked entries keeps telling the others, which pass that on, and only the primary judges. If it stops, it goes on only by `--force`.
 
-**Test** `Promote.IsOrdered*`, `TwoPromotions.*`, and `stamps.pml`.
+**Test** `Promote.IsOrdered*`, `TwoPromotions*`, and `stamps.pml`. Eight of those tests failed before the third fix.
 
 **Wrong guesses** The first fix stamped by the logs' time with their gaps. Settled gaps, a primary with slow clocks and [upgrades](promotions-are-misordered-around-an-upgrade.md) each broke that.
 
+The second let a guess stand unless the rivals' ages contradicted it when they met. A model that attacked it found five ways round: a deposed site between the rivals, a second boot, a switchover, a site that is not finalized, and clocks from before the promotion. A promotion of the winner's own standby was a sixth.
+The second boot shows that no comparison can work. A site boots with fast clocks, is promoted, stays off for longer than they were fast, and boots with right ones. Every byte and clock is then as if it had been promoted last. So the comparison is gone.
+
 We weighed two other rules. The later primary could crown itself again, but an unasked promotion had lost confirmed writes before. Or both could always stop when they knew nothing of each other, but then any old site's return would stop production.
 
-**What remains** A site boots with fast clocks while it reaches no other, is promoted, and fails. It stays off for longer than its clocks were fast, and boots with right ones. Every byte and clock at both sites is then as if its first outage had been longer and its second shorter, and it had really been promoted last. In that case it must stand. `OpenBugOfTwoPromotions.ASecondOutageHidesThatTheEarlierHadFastClocks` shows this.
+**What remains** Nothing may be stored before `upgrade finalize`, so such a primary knows a rival only by an era that is not below its own. Another change of roles raises its era, and hides the rival. `OpenBugOfTwoPromotions.ASwitchoverBeforeFinalizingHidesTheRival` shows this. The log's terms cannot stand in for the record, since they are the same after an operator has chosen.
+A winner that runs 0.4.0 never stops.
 
-Two more cases could be told, but are not. A wrong winner that has since handed over in a switchover is not stopped. And while neither site is finalized, dates decide, as in 0.4.0.
-
-**Cost** With wrong clocks at a boot, both sites may stop even where the order was right.
-
-**Attacked** A model then found four more cases. One was new: a loser that returned with clocks from before its own promotion stopped the rightful primary. Such an age now contests nothing, and `TwoPromotions.TheLaterStandsThoughTheEarlierReturns...` failed before.
-Three are open, and 0.4.0 has them too. A deposed site passes on a reign without its age, to a rival that cannot reach the winner. A switchover forgets that a stamp was guessed. And a loser that is not finalized gives no age. The first has a test in `OpenBugOfTwoPromotions`. Our one simulation of the second did not show it.
+**Cost** Two rivals stop even where the guess was right, and always before `upgrade finalize`. So the return of a site that was promoted earlier can stop production until an operator runs `promote --force`.

@@ -5,9 +5,11 @@
 #include <algorithm>
 
 #include "cluster/members/reign_clock.h"
+#include "log/format/step_back.h"
 #include "mirror/following.h"
 #include "mirror/known_sites.h"
 #include "mirror/own_settings.h"
+#include "mirror/peer_link.h"
 #include "mirror/reign_news.h"
 
 namespace harbor {
@@ -18,8 +20,6 @@ using Ages = std::vector<ReignAge>;
 constexpr Duration kPatience = 1500ms;
 constexpr Duration kFirstInterval = 50ms;
 constexpr Duration kInterval = 2s;
-// The guesses in an age that its site does not store, and that no other should.
-constexpr uint32_t kUnrecorded = std::numeric_limits<uint32_t>::max();
 
 Ages AgesNow(Cluster& cluster) { return AgesOf(cluster.settings(), cluster.clock().Read()); }
 
@@ -31,14 +31,7 @@ bool LacksOwnAge(const Settings& settings, const SiteTime& now) {
 Task<Ages> TellAges(Cluster& cluster, WallMs date_ms) {
   co_await cluster.clock().AwaitAgreed();
   const SiteTime now = cluster.clock().Read();
-  const Settings& own = cluster.settings();
-  // Its rival may be finalized.
-  if (own.level < FormatLevel::kSafeguards && own.TakesWrites()) {
-    ReignAge age = AgeByDate(NewsOf(own).latest, now.civil_ms);
-    age.guesses = kUnrecorded;
-    co_return Ages{age};
-  }
-  if (LacksOwnAge(own, now)) {
+  if (LacksOwnAge(cluster.settings(), now)) {
     co_await NoteInOwnSettings(cluster, [now, date_ms](Settings& settings) {
       if (!LacksOwnAge(settings, now)) return;
       StoreAge(settings, AgeByDate(NewsOf(settings).latest, date_ms), now);
@@ -47,20 +40,68 @@ Task<Ages> TellAges(Cluster& cluster, WallMs date_ms) {
   co_return AgesNow(cluster);
 }
 
-Task<Empty> StopIfLeading(Cluster& cluster, Reign reign) {
-  const role_events::Contest event{reign};
-  if (!Changes(cluster.settings(), event)) co_return {};
+// Only what never changes with time is right in it.
+ReignAge RecordOf(const Settings& settings, const Reign& reign) {
+  const Ages ages = AgesOf(settings, {});
+  const ReignAge* stored = FindAge(ages, reign);
+  return stored != nullptr ? *stored : AgeByDate(reign, 0);
+}
+
+Task<> Judge(Cluster& cluster, Contest claim) {
+  const ReignAge own = RecordOf(cluster.settings(), NewsOf(cluster.settings()).latest);
+  if (!IsRival(own, claim.reign)) co_return;
+  if (claim.measured_from == own.measured_from) {
+    co_return co_await NoteInOwnSettings(cluster, [own, claim](Settings& settings) {
+      if (settings.TakesWrites()) NoteKnown(settings, own.reign, {&claim.reign, 1});
+    });
+  }
   spdlog::error(
-      "wrong clocks have let this cluster's promotion depose another, which may be the later one; "
-      "this cluster stops too. Run `harbor promote` on the one that is to go on");
-  co_await ChangeOwnRole(cluster, event);
+      "this cluster's promotion has deposed another, and nothing shows which was the later; this "
+      "cluster stops too. Run `harbor promote --force` on the one that is to go on");
+  co_await ChangeOwnRole(cluster, role_events::Contest{own.reign, claim.reign});
+}
+
+// To one node, since each that hears it passes it on.
+Task<> SendClaim(Cluster& cluster, Peer site, Contest claim) {
+  Location found = co_await FindAtAnyAddress(cluster, std::move(site), LogId{});
+  if (found.owner.empty() && !found.others.empty()) found.owner = found.others.front();
+  co_await cluster.network().Call(found.Owner(), claim, {.timeout = kInterval});
+}
+
+Task<> SpreadClaim(Cluster& cluster, std::vector<Peer> sites, Contest claim) {
+  claim.senders.push_back(cluster.settings().name);
+  Gather<> sent;
+  for (Peer& site : sites) {
+    if (std::ranges::count(claim.senders, site.name) > 0 || site.addresses.empty()) continue;
+    sent.Add(0, SendClaim(cluster, std::move(site), claim));
+  }
+  // What fails is tried again in the next round.
+  while (co_await sent.Next()) {
+  }
+}
+
+// When this node last passed on the claims of some stamps.
+using PassedOn = std::map<uint64_t, Instant>;
+
+Task<Empty> HearClaim(Cluster& cluster, std::shared_ptr<PassedOn> passed_on, Contest claim) {
+  std::erase_if(*passed_on, [](const auto& one) { return Now() >= one.second + kInterval / 2; });
+  if (cluster.settings().TakesWrites()) {
+    co_await Judge(cluster, std::move(claim));
+  } else if (passed_on->try_emplace(claim.reign.stamp, Now()).second) {
+    co_await SpreadClaim(cluster, KnownSites(cluster), std::move(claim));
+  }
   co_return {};
 }
 
-bool IsContested(const Ages& winners, const Ages& losers, Duration slack) {
-  return !winners.empty() && std::ranges::any_of(losers, [&](const ReignAge& loser) {
-    return IsMisordered(winners.front(), loser, slack);
-  });
+Task<> ClaimIfOutranked(OpenLog& open_log) {
+  Cluster& cluster = open_log.context.cluster;
+  const auto& terms = open_log.state().history.terms;
+  // A deposed primary may have written only to other logs.
+  const bool has_stopped = cluster.settings().IsFrozen() && !terms.empty();
+  const Reign held = has_stopped ? ReignOf(terms.back()) : ReignOf(open_log);
+  if (!cluster.settings().followed.Supersedes(held)) co_return;
+  co_await SpreadClaim(cluster, KnownSites(open_log),
+                       {held, RecordOf(cluster.settings(), held).measured_from});
 }
 
 Task<> TakeIfBetter(Cluster& cluster, Ages theirs, Duration slack, bool is_source) {
@@ -68,10 +109,13 @@ Task<> TakeIfBetter(Cluster& cluster, Ages theirs, Duration slack, bool is_sourc
     const Reign latest = NewsOf(settings).latest;
     const ReignAge* heard = FindAge(theirs, latest);
     // Going back needs the settings to stay as they are.
-    if (heard == nullptr || heard->guesses == kUnrecorded || settings.IsFrozen()) return;
+    if (heard == nullptr || settings.IsFrozen()) return;
+    const std::vector<Reign> known = RecordOf(settings, latest).known;
     if (IsBetter(*heard, slack, is_source, FindAge(AgesOf(settings, now), latest))) {
       StoreAge(settings, *heard, now);
     }
+    NoteKnown(settings, latest, known);
+    NoteKnown(settings, latest, heard->known);
   };
   return NoteInOwnSettings(cluster, take);
 }
@@ -85,17 +129,9 @@ Task<> CompareWith(OpenLog& open_log, Peer site) {
   const Duration slack = Now() - asked_at;
   // This process may have been paused.
   if (slack > kPatience) co_return;
-  const Ages ours = AgesNow(cluster);
-  if (IsContested(ours, theirs, slack)) {
-    co_await StopIfLeading(cluster, ours.front().reign);
-    co_await TellAll(cluster, KnownSites(open_log), Contest{ours.front().reign}, kPatience);
-  } else if (IsContested(theirs, ours, slack)) {
-    co_await AskAnyNode(cluster, site, Contest{theirs.front().reign}, kPatience);
-  } else {
-    const bool is_source =
-        cluster.settings().TakesEntries() && site.name == open_log.state().origin.name;
-    co_await TakeIfBetter(cluster, theirs, slack, is_source);
-  }
+  const bool is_source =
+      cluster.settings().TakesEntries() && site.name == open_log.state().origin.name;
+  co_await TakeIfBetter(cluster, theirs, slack, is_source);
 }
 
 // A reign whose entries have been dropped has nothing left to contest another with.
@@ -125,8 +161,9 @@ Task<> CompareWithAll(OpenLog& open_log) {
 void ServeAges(RpcServer& server, Cluster& cluster) {
   server.Handle<AskAges>(
       [&cluster](AskAges request) { return TellAges(cluster, request.date_ms); });
-  server.Handle<Contest>(
-      [&cluster](Contest request) { return StopIfLeading(cluster, request.reign); });
+  server.Handle<Contest>([&cluster, passed_on = std::make_shared<PassedOn>()](Contest claim) {
+    return HearClaim(cluster, passed_on, std::move(claim));
+  });
 }
 
 Task<> KeepComparingAges(OpenLog& open_log) {
@@ -144,6 +181,7 @@ Task<> KeepComparingAges(OpenLog& open_log) {
       co_await open_log.directory->changed().Wait(next);
     }
     if (standing() != before) interval = kFirstInterval;
+    rounds.Spawn(ClaimIfOutranked(open_log));
     if (open_log.context.cluster.settings().level >= FormatLevel::kSafeguards) {
       rounds.Spawn(CompareWithAll(open_log));
     }

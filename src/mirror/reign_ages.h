@@ -17,13 +17,16 @@ struct AskAges {
   HARBOR_FIELDS(date_ms);
 };
 
-// Stops the primary of that reign, which has outranked a promotion that seems to be later.
+// A site holds entries of a reign that is outranked. Any node passes this on, and a primary judges
+// whether it may go on.
 struct Contest {
   static constexpr std::string_view kMethod = "mirror.contest";
   using Reply = Empty;
 
   Reign reign;
-  HARBOR_FIELDS(reign);
+  uint64_t measured_from = 0;        // As in its age.
+  std::vector<std::string> senders;  // So that it does not circle in a ring.
+  HARBOR_FIELDS(reign, measured_from, senders);
 };
 
 void ServeAges(RpcServer& server, Cluster& cluster);

@@ -2,13 +2,15 @@
  *
  * Two standbys are promoted at different times, and later meet. Their dates may be wrong, and may
  * step at any time. Each may have learnt the age of the old primary's reign or not, and the sites
- * boot up to BOOTS times, after which a steady clock goes on by its site's date.
+ * boot up to BOOTS times, after which a steady clock goes on by its site's date. Either may hand
+ * over to a standby of its own, which takes its place here.
  *
  * Each of these weakenings must fail:
  *   BY_DATE        a stamp is always its site's date
  *   PRIMARYS_DATE  the first age comes from the old primary's date, and not from the asker's
  *   NO_CONTEST     the higher stamp always stands
  *   UNCOUNTED      a boot does not make a stamp a guess
+ *   FORGETFUL      the stamp of a switchover counts as measured from where the rival's is
  */
 
 #ifndef BOOTS
@@ -29,24 +31,22 @@ short stamp[2];
 
 /* What only the judge knows. */
 short promoted_at[2];
-bool booted_since[2], date_changed;
+bool date_changed;
 byte boots;
 
 #define Require(name, holds) { bool name = holds; assert(name); name = false }
-#define Age(s) (today + ahead[s] - stamp[s])
 
 inline AnyDate(skew) { if :: skew = 0 :: skew = SKEW :: skew = -SKEW fi }
 
 inline Meet(winner) {
-  bool contested = (stamp_is_guess[0] || stamp_is_guess[1]) &&
-                   (Age(winner) > Age(1 - winner) || (has_guessed[winner] && stamp[winner] > today + ahead[1 - winner]));
+  bool contested = stamp_is_guess[0] || stamp_is_guess[1];
 #ifdef NO_CONTEST
   contested = false;
 #endif
   bool is_right = promoted_at[winner] > promoted_at[1 - winner];
   Require(measured_stamps_are_right, stamp_is_guess[0] || stamp_is_guess[1] || (is_right && !contested));
-  Require(dates_that_agree_are_right, date_changed || date[0] != date[1] || (is_right && !contested));
-  Require(earlier_never_stands, booted_since[0] || booted_since[1] || is_right != contested)
+  Require(dates_that_agree_are_right, date_changed || date[0] != date[1] || is_right);
+  Require(earlier_never_stands, is_right || contested)
 }
 
 active proctype World() {
@@ -59,7 +59,7 @@ active proctype World() {
        boots++;
        if :: AnyDate(date[s]); date_changed = true :: skip fi;
        ahead[s] = ahead[s] + date[s] - steps[s]; steps[s] = date[s];
-       has_guessed[s] = true; booted_since[s] = promoted[s] }
+       has_guessed[s] = true }
   :: atomic { !promoted[s] -> /* It asks the old primary. */
        if
 #ifdef PRIMARYS_DATE
@@ -80,6 +80,12 @@ active proctype World() {
 #endif
        stamp[s] = today + ahead[s]; stamp_is_guess[s] = !has_age[s] || has_guessed[s];
        promoted[s] = true; promoted_at[s] = today; has_guessed[s] = false }
+  :: atomic { promoted[s] && (!promoted[1 - s] || promoted_at[1 - s] < today) -> /* A switchover. */
+#ifdef FORGETFUL
+       stamp_is_guess[s] = false;
+#endif
+       stamp[s] = today + ahead[s]; stamp_is_guess[s] = stamp_is_guess[s] || has_guessed[s];
+       promoted_at[s] = today; has_guessed[s] = false }
   :: atomic { promoted[0] && promoted[1] && stamp[s] >= stamp[1 - s] -> Meet(s); break }
   :: s = 1 - s
   od

@@ -11,6 +11,7 @@ def test_every_property_holds():
 
 @pytest.mark.parametrize("weakening, broken", [
     ("BY_DATE", "measured_stamps_are_right"), ("PRIMARYS_DATE", "dates_that_agree_are_right"),
-    ("NO_CONTEST", "earlier_never_stands"), ("UNCOUNTED", "measured_stamps_are_right")])
+    ("NO_CONTEST", "earlier_never_stands"), ("UNCOUNTED", "measured_stamps_are_right"),
+    ("FORGETFUL", "measured_stamps_are_right")])
 def test_a_weakened_rule_fails(weakening, broken):
     assert f"{broken} fails" in check(f"--model=stamps BOOTS=1 {weakening}")

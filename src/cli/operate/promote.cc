@@ -357,7 +357,7 @@ Task<Promotion> Promote(Site& site, PromoteOptions options) {
   co_await change.Commit(role_events::Crown{plan.reign}, [&](Settings& settings) {
     std::ranges::copy(std::views::keys(logs.waiting), std::back_inserter(settings.unseen));
     if (source) ShipTo(settings, *source);
-    NoteStartOfReign(settings, LatestReign(described), described.front());
+    NoteStartOfReign(settings, described, described.front());
     // A primary that this cluster has only heard of may lack what this one holds.
     if (!HoldLatestReign(described)) settings.awaited.reset();
   });

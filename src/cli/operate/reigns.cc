@@ -2,6 +2,7 @@
 
 #include "cluster/members/reign_clock.h"
 #include "cluster/members/role_transition.h"
+#include "log/format/step_back.h"
 #include "mirror/admission.h"
 
 namespace harbor {
@@ -36,10 +37,18 @@ Reign NextReign(std::span<const LogDescription> logs) {
   return Outranking(latest, {latest.founder, LatestEra(logs) + 1, stamp});
 }
 
-void NoteStartOfReign(Settings& crowned, const Reign& latest, const LogDescription& own) {
+void NoteStartOfReign(Settings& crowned, std::span<const LogDescription> logs,
+                      const LogDescription& own) {
   if (!own.time) return;
+  std::vector<Reign> seen = {own.settings.role.reserved()};
+  for (const LogDescription& log : logs) {
+    for (const Term& term : log.history.terms) {
+      if (ReignOf(term) != seen.back()) seen.push_back(ReignOf(term));
+    }
+  }
   crowned.reign_starts.reset();
-  StoreAge(crowned, AgeOfNew(crowned.followed, latest, AgesAt(own)), *own.time);
+  StoreAge(crowned, AgeOfNew(crowned.followed, LatestReign(logs), AgesAt(logs.front()), seen),
+           *own.time);
 }
 
 }  // namespace harbor

@@ -11,8 +11,8 @@ Reign LatestReign(std::span<const LogDescription> logs);
 // The reign that a promotion of these logs would begin now.
 Reign NextReign(std::span<const LogDescription> logs);
 
-// For the step that begins the reign after `latest`. `own` is a log of that cluster, as it was when
-// the reign was stamped.
-void NoteStartOfReign(Settings& crowned, const Reign& latest, const LogDescription& own);
+// For the step that begins NextReign(logs). `own` is a log of the crowned cluster as it was then.
+void NoteStartOfReign(Settings& crowned, std::span<const LogDescription> logs,
+                      const LogDescription& own);
 
 }  // namespace harbor

@@ -91,13 +91,13 @@ void CheckMayHandOver(const RoleChange& from, const Site& to) {
 // The reign that a switchover is to begin.
 struct Succession {
   Reign reign;
-  Reign after;
+  std::vector<LogDescription> logs;  // Of the cluster that hands over.
   LogDescription heirs_log;
 };
 
 Task<> Crown(RoleChange& to, const Succession& next) {
   return to.Commit(role_events::Crown{next.reign}, [&next](Settings& settings) {
-    NoteStartOfReign(settings, next.after, next.heirs_log);
+    NoteStartOfReign(settings, next.logs, next.heirs_log);
   });
 }
 
@@ -114,8 +114,8 @@ Task<Succession> Reserve(RoleChange& to, Site& from) {
   });
   // So that it has no such settings left to bind in the pause.
   const std::vector<LogDescription> heirs = co_await to.site().DescribeLogs();
-  co_return {Transition(to.settings(), role_events::Crown{NextReign(logs)}).followed,
-             LatestReign(logs), heirs.front()};
+  co_return {Transition(to.settings(), role_events::Crown{NextReign(logs)}).followed, logs,
+             heirs.front()};
 }
 
 Task<> PauseDrainAndCrown(RoleChange& from, RoleChange& to, const Succession& next) {

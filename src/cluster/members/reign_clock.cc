@@ -6,12 +6,30 @@
 namespace harbor {
 namespace {
 
+constexpr size_t kMostKnown = 32;
+
 WallMs StampTime(const Reign& reign) {
   if (reign.stamp < Reign::kOrderedStamp) return 0;
   return static_cast<WallMs>((reign.stamp - Reign::kOrderedStamp) >> Reign::kRandomStampBits);
 }
 
 WallMs TimeNowBy(const ReignAge& age) { return StampTime(age.reign) + age.age_ms; }
+
+const ReignAge* AgeToStampBy(const Reign& latest, std::span<const ReignAge> ages) {
+  const ReignAge* age = FindAge(ages, latest);
+  return age != nullptr || ages.empty() ? age : &ages.front();
+}
+
+void AddKnown(ReignAge& age, std::span<const Reign> others) {
+  std::vector<Reign>& known = age.known;
+  for (const Reign& other : others) {
+    if (age.reign.Supersedes(other) && std::ranges::count(known, other) == 0) {
+      known.push_back(other);
+    }
+  }
+  std::ranges::sort(known, {}, &Reign::Rank);
+  if (known.size() > kMostKnown) known.erase(known.begin(), known.end() - kMostKnown);
+}
 
 }  // namespace
 
@@ -49,10 +67,8 @@ void ForgetAgesExcept(Settings& settings, const Reign& one, const Reign& other) 
 }
 
 ReignAge AgeByDate(const Reign& reign, WallMs date_ms) {
-  // Nothing tells which reigns its cluster knew of, so it passes for having known all below it.
   return {.reign = reign,
-          .after = reign,
-          .has_guessed_stamp = true,
+          .measured_from = reign.stamp,
           .age_ms = std::max<int64_t>(date_ms - StampTime(reign), 0)};
 }
 
@@ -64,28 +80,38 @@ bool IsBetter(const ReignAge& heard, Duration slack, bool is_from_source, const 
 }
 
 WallMs StampTimeAfter(const Reign& latest, std::span<const ReignAge> ages, WallMs date_ms) {
-  if (const ReignAge* age = FindAge(ages, latest)) return TimeNowBy(*age);
-  return ages.empty() ? date_ms : TimeNowBy(ages.front());
+  const ReignAge* age = AgeToStampBy(latest, ages);
+  return age != nullptr ? TimeNowBy(*age) : date_ms;
 }
 
-ReignAge AgeOfNew(const Reign& reign, const Reign& latest, std::span<const ReignAge> ages) {
-  const ReignAge* before = FindAge(ages, latest);
-  return {.reign = reign,
-          .after = latest,
-          .has_guessed_stamp = before == nullptr || before->guesses > 0};
+ReignAge AgeOfNew(const Reign& reign, const Reign& latest, std::span<const ReignAge> ages,
+                  std::span<const Reign> seen) {
+  const ReignAge* basis = AgeToStampBy(latest, ages);
+  // The stamp may have been raised above another.
+  const bool is_measured = basis != nullptr && basis->guesses == 0 &&
+                           StampTime(reign) <= TimeNowBy(*basis) + kClockToleranceMs;
+  ReignAge fresh{.reign = reign, .measured_from = is_measured ? basis->measured_from : reign.stamp};
+  AddKnown(fresh, {&latest, 1});
+  AddKnown(fresh, seen);
+  for (const ReignAge& age : ages) {
+    AddKnown(fresh, {&age.reign, 1});
+    AddKnown(fresh, age.known);
+  }
+  return fresh;
 }
 
-bool IsMisordered(const ReignAge& winner, const ReignAge& loser, Duration slack) {
-  const bool was_unknown =
-      loser.reign.era >= winner.reign.era || loser.reign.Supersedes(winner.after);
-  if (!winner.reign.Supersedes(loser.reign) || !was_unknown) return false;
-  if (!winner.has_guessed_stamp && !loser.has_guessed_stamp) return false;
-  // It has booted with clocks from before its own promotion, so they are known to be wrong.
-  if (loser.guesses > 0 && loser.age_ms == 0) return false;
-  const int64_t margin_ms = kClockToleranceMs + (slack + DriftIn(1ms * winner.age_ms)) / 1ms;
-  if (winner.age_ms > loser.age_ms + margin_ms) return true;
-  // A boot that put its clocks right has hidden its age, but its stamp is still to come.
-  return winner.guesses > 0 && StampTime(winner.reign) > TimeNowBy(loser) + margin_ms;
+bool IsRival(const ReignAge& winner, const Reign& other) {
+  if (!winner.reign.Supersedes(other) || std::ranges::count(winner.known, other) > 0) return false;
+  // Of those from before its record, only the era can tell.
+  return other.era >= winner.reign.era ||
+         (!winner.known.empty() && other.Supersedes(winner.known.front()));
+}
+
+void NoteKnown(Settings& settings, const Reign& reign, std::span<const Reign> others) {
+  if (!settings.reign_starts) return;
+  for (ReignStart& start : *settings.reign_starts) {
+    if (start.then.reign == reign) AddKnown(start.then, others);
+  }
 }
 
 }  // namespace harbor

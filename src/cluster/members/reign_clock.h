@@ -5,8 +5,9 @@
 // 1. A reign's stamp is that of the reign before, plus that one's age. Sites carry the age on their
 //    steady clocks, and hand it on. One that has none takes its date, as 0.4.0 does.
 // 2. An age that has crossed a boot is a guess, and so is a stamp that comes from one, or from a
-//    date. A guessed stamp decides nothing against the sites' own clocks: if those contradict it
-//    when the sites meet, the primary that won by it stops too, and the operator chooses.
+//    date. Two stamps show an order only if both were measured from the same guess.
+// 3. A primary goes on beside a site that holds another reign's entries only if it knew of that
+//    reign, or their stamps show their order. Otherwise it stops too, and the operator chooses.
 
 #include <span>
 
@@ -30,11 +31,13 @@ bool IsBetter(const ReignAge& heard, Duration slack, bool is_from_source, const 
 
 // The time for the stamp of the reign that follows `latest`.
 WallMs StampTimeAfter(const Reign& latest, std::span<const ReignAge> ages, WallMs date_ms);
-// The age, at its start, of a reign that was stamped so.
-ReignAge AgeOfNew(const Reign& reign, const Reign& latest, std::span<const ReignAge> ages);
+// The age, at its start, of a reign that was stamped so. Its cluster has also `seen` those reigns.
+ReignAge AgeOfNew(const Reign& reign, const Reign& latest, std::span<const ReignAge> ages,
+                  std::span<const Reign> seen);
 
-// Whether `winner` outranks `loser` only by a guess that their ages contradict. Either age may be
-// too low by `slack`.
-bool IsMisordered(const ReignAge& winner, const ReignAge& loser, Duration slack);
+// Whether `other` is outranked by a reign that began without knowing of it.
+bool IsRival(const ReignAge& winner, const Reign& other);
+// Adds to the stored age of `reign`, if there is one.
+void NoteKnown(Settings& settings, const Reign& reign, std::span<const Reign> others);
 
 }  // namespace harbor

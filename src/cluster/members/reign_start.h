@@ -8,11 +8,11 @@ namespace harbor {
 // How long ago a reign began, as one site tells another. See reign_clock.h.
 struct ReignAge {
   Reign reign;
-  Reign after;  // The latest that its cluster knew of then.
-  bool has_guessed_stamp = false;
+  std::vector<Reign> known;    // The latest others that it rightly outranks, the earliest first.
+  uint64_t measured_from = 0;  // The last stamp on the way to its own that was a guess.
   int64_t age_ms = 0;
   uint32_t guesses = 0;  // How many stretches of that age were taken from wall clocks.
-  HARBOR_FIELDS(reign, after, has_guessed_stamp, age_ms, guesses);
+  HARBOR_FIELDS(reign, known, measured_from, age_ms, guesses);
 };
 
 // The same as a site stores it: the age at one reading of its steady clock.

@@ -99,8 +99,8 @@ class RoleState {
   std::string_view name() const;
   // The steady time to which a consistent promotion is going back, or 0.
   WallMs cut_ms() const;
-  // The reign that the heir of a switchover may have begun without this cluster's hearing, and
-  // that its own next one must therefore outrank. Empty unless it is frozen.
+  // A reign that its own next one must outrank: one that the heir of a switchover may have begun
+  // without this cluster's hearing, or a rival that has stopped it. Empty unless it is frozen.
   const Reign& reserved() const { return reserved_; }
 
   template <class Packer>

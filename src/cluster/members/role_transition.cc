@@ -99,7 +99,7 @@ void Apply(Settings& settings, const events::Join& event) {
 
 void Apply(Settings& settings, const events::Contest& event) {
   const bool is_own = !event.reign.empty() && settings.followed == event.reign;
-  if (is_own && IsIn<Primary>(settings)) Enter(settings, Deposed{});
+  if (is_own && IsIn<Primary>(settings)) settings.role = RoleState(Deposed{}, event.rival);
 }
 
 void Apply(Settings& settings, const events::Close& event) {

@@ -43,9 +43,10 @@ struct Join {
   Reign reign;
   std::string leader;
 };
-// That reign has outranked another only by wrong clocks. See reign_clock.h.
+// That reign has outranked its rival only by a guess. See reign_clock.h.
 struct Contest {
   Reign reign;
+  Reign rival;
 };
 
 // Commands make the rest. One that does not apply to the state is refused.

@@ -8,6 +8,12 @@ Advice Stopped(std::string problem, std::string action) {
 }
 
 Advice OnDeposed(const Report& report) {
+  if (report.leader == report.cluster && !report.role.reserved().empty()) {
+    return Stopped(
+        "This cluster is deposed, and takes no writes. Another may have been promoted later.",
+        "Run `harbor promote --force` on the one that was promoted last, and `harbor "
+        "rejoin` on the other.");
+  }
   if (!report.leader || report.leader == report.cluster) {
     return Stopped("This cluster is deposed, and takes no writes.",
                    "If another cluster is the primary, send clients there, and run `harbor rejoin` "

@@ -3,6 +3,7 @@
 
 #include "cli/operate/promote.h"
 #include "mirror/awaited_word.h"
+#include "testkit/fakes/test_errors.h"
 #include "testkit/simulator/clocks_fixture.h"
 #include "testkit/simulator/crowd.h"
 #include "testkit/simulator/upgrades.h"
@@ -143,7 +144,8 @@ TEST(Promote, IsOrderedAfterAReignThatWasStampedBeforeTheUpgrade) {
 // "dr" and then "far" are promoted, while no site can reach another.
 class TwoPromotions : public testing::Test {
  protected:
-  TwoPromotions() {
+  explicit TwoPromotions(Plan plan = MakePlan(Topology::kFanOut, {1, 2}))
+      : scenario(std::move(plan)) {
     scenario.RunFor(5s);
     for (const auto& [one, other] :
          {std::pair("primary", "dr"), {"primary", "far"}, {"dr", "far"}}) {
@@ -172,13 +174,32 @@ class TwoPromotions : public testing::Test {
     }
     return names;
   }
+  void RejoinOldPrimary(Site& leader, Site& cut_off) {
+    scenario.world().fabric().Heal();
+    scenario.world().fabric().Cut(cut_off.name(), "primary");
+    scenario.world().fabric().Cut(cut_off.name(), leader.name());
+    *crowd.Run(crowd.Rejoin(scenario.primary(), leader, /*reseed=*/true));
+    scenario.RunFor(10s);
+  }
+  Result<> PromoteDeposedPrimaryThatMissedTheWord() {
+    // As when a third site tells it of the reign, but not of who is awaited in it.
+    scenario.intercept = [](const Scenario::Message& message) {
+      return Scenario::Fate{.lost = message.method == SwapWord::kMethod};
+    };
+    *crowd.Run(crowd.Promote(earlier, /*force=*/false));
+    EXPECT_EQ(PrimariesAfterHealing(), earlier.name());
+    for (const char* other : {"dr", "far"}) {
+      scenario.world().fabric().Cut("primary", other);
+    }
+    return crowd.Run(crowd.Promote(scenario.primary(), /*force=*/false));
+  }
   void ExpectOperatorChooses(Site& chosen) {
     ASSERT_EQ(PrimariesAfterHealing(), "");
     *crowd.Run(crowd.Promote(chosen, /*force=*/true));
     EXPECT_EQ(PrimariesAfterHealing(), chosen.name());
   }
 
-  Scenario scenario{MakePlan(Topology::kFanOut, {1, 2})};
+  Scenario scenario;
   Crowd crowd{scenario};
   Site& earlier = scenario.dr();
   Site& later = scenario.site("far");
@@ -204,13 +225,14 @@ TEST_F(TwoPromotions, NorBecauseTheLaterBootedWithSlowClocks) {
   ExpectOperatorChooses(earlier);
 }
 
-TEST_F(TwoPromotions, TheLaterStandsThroughBootsWithRightClocks) {
+// Nothing tells this from NorOnceASecondOutageHidesItsFastClocks.
+TEST_F(TwoPromotions, TheOperatorChoosesEvenIfTheGuessesWereRight) {
   Boot(earlier, 0s);
   Boot(later, 0s);
   PromoteBoth();
   Boot(earlier, 0s);
   Boot(later, 0s);
-  EXPECT_EQ(PrimariesAfterHealing(), later.name());
+  ExpectOperatorChooses(later);
 }
 
 TEST_F(TwoPromotions, TheLaterStandsThroughAnyBootsThatFollowBoth) {
@@ -220,47 +242,101 @@ TEST_F(TwoPromotions, TheLaterStandsThroughAnyBootsThatFollowBoth) {
   EXPECT_EQ(PrimariesAfterHealing(), later.name());
 }
 
-TEST_F(TwoPromotions, TheLaterStandsThoughTheEarlierReturnsWithClocksFromBeforeItsPromotion) {
-  Boot(earlier, 0s);
-  PromoteBoth();
-  Boot(earlier, -10min);
-  EXPECT_EQ(PrimariesAfterHealing(), later.name());
-}
-
-using OpenBugOfTwoPromotions = TwoPromotions;
-
-TEST_F(OpenBugOfTwoPromotions, ASecondOutageHidesThatTheEarlierHadFastClocks) {
+TEST_F(TwoPromotions, NorOnceASecondOutageHidesItsFastClocks) {
   Boot(earlier, 30s);
   PromoteBoth();
   Clocks::Stop(earlier, /*new_boot=*/true);
   scenario.RunFor(1min);
   Clocks::Skew(earlier, 0s);
   earlier.BootStopped();
-  EXPECT_EQ(PrimariesAfterHealing(), earlier.name());
+  ExpectOperatorChooses(later);
 }
 
-TEST_F(OpenBugOfTwoPromotions, ADeposedSitePassesOnAWrongWinnerWithoutItsAge) {
+TEST_F(TwoPromotions, NorIfTheyMeetOnlyThroughADeposedSite) {
   Boot(earlier, 10min);
   PromoteBoth();
   scenario.world().fabric().Heal();
   scenario.world().fabric().Cut(earlier.name(), later.name());
   scenario.RunFor(30s);
-  ASSERT_FALSE(later.view().settings.TakesWrites());
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(earlier.view().settings.TakesWrites()), "earlier");
+  EXPECT_FALSE(later.view().settings.TakesWrites());
+  EXPECT_FALSE(earlier.view().settings.TakesWrites());
 }
 
-TEST_F(OpenBugOfTwoPromotions, ADeposedPrimaryTrustsItsOwnOldWord) {
+TEST_F(TwoPromotions, NorAfterASwitchover) {
+  Boot(earlier, 10min);
   *crowd.Run(crowd.Promote(earlier, /*force=*/false));
-  // As when a third site tells it of the reign, but not of who is awaited in it.
-  scenario.intercept = [](const Scenario::Message& message) {
-    return Scenario::Fate{.lost = message.method == SwapWord::kMethod};
-  };
-  ASSERT_EQ(PrimariesAfterHealing(), earlier.name());
-  for (const char* other : {"dr", "far"}) {
-    scenario.world().fabric().Cut("primary", other);
-  }
-  const bool is_promoted = crowd.Run(crowd.Promote(scenario.primary(), /*force=*/false)).ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_promoted), "is_promoted");
+  RejoinOldPrimary(earlier, later);
+  *crowd.Run(crowd.Switchover(earlier, scenario.primary()));
+  *crowd.Run(crowd.Promote(later, /*force=*/false));
+  ExpectOperatorChooses(later);
+}
+
+TEST_F(TwoPromotions, NorOnceItsOwnStandbyIsPromoted) {
+  Boot(earlier, 10min);
+  *crowd.Run(crowd.Promote(earlier, /*force=*/false));
+  RejoinOldPrimary(earlier, later);
+  *crowd.Run(crowd.Promote(scenario.primary(), /*force=*/true));
+  *crowd.Run(crowd.Promote(later, /*force=*/false));
+  ExpectOperatorChooses(scenario.primary());
+}
+
+TEST_F(TwoPromotions, TheWinnerThatStoppedGoesOnOnlyByForce) {
+  Boot(earlier, 10min);
+  PromoteBoth();
+  ASSERT_EQ(PrimariesAfterHealing(), "");
+  EXPECT_TRUE(crowd.Run(crowd.Promote(earlier, /*force=*/false)).Is(Fault::kRefused));
+}
+
+TEST_F(TwoPromotions, AGuessStopsNoPrimaryThatHasNoRival) {
+  Boot(earlier, 10min);
+  *crowd.Run(crowd.Promote(earlier, /*force=*/false));
+  RejoinOldPrimary(earlier, later);
+  *crowd.Run(crowd.Switchover(earlier, scenario.primary()));
+  EXPECT_EQ(PrimariesAfterHealing(), "primary");
+}
+
+TEST_F(TwoPromotions, OneThatLostByMeasureStopsNoLaterGuess) {
+  PromoteBoth();
+  ASSERT_EQ(PrimariesAfterHealing(), later.name());
+  RejoinOldPrimary(later, earlier);
+  scenario.world().fabric().Cut("primary", later.name());
+  Boot(scenario.primary(), 0s);
+  *crowd.Run(crowd.Promote(scenario.primary(), /*force=*/false));
+  EXPECT_EQ(PrimariesAfterHealing(), "primary");
+}
+
+class TwoPromotionsInAnUpgrade : public TwoPromotions {
+ protected:
+  TwoPromotionsInAnUpgrade() : TwoPromotions(BeforeTheUpgrade()) { Boot(earlier, 10min); }
+};
+
+TEST_F(TwoPromotionsInAnUpgrade, BothStopIfNeitherIsFinalized) {
+  PromoteBoth();
+  ExpectOperatorChooses(earlier);
+}
+
+TEST_F(TwoPromotionsInAnUpgrade, BothStopIfOnlyTheWinnerIsFinalized) {
+  Upgrade(scenario, earlier);
+  PromoteBoth();
+  ExpectOperatorChooses(later);
+}
+
+using OpenBugOfTwoPromotions = TwoPromotionsInAnUpgrade;
+
+TEST_F(OpenBugOfTwoPromotions, ASwitchoverBeforeFinalizingHidesTheRival) {
+  *crowd.Run(crowd.Promote(earlier, /*force=*/false));
+  RejoinOldPrimary(earlier, later);
+  *crowd.Run(crowd.Switchover(earlier, scenario.primary()));
+  *crowd.Run(crowd.Promote(later, /*force=*/false));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(PrimariesAfterHealing(), ""), "primary");
+}
+
+TEST_F(TwoPromotionsInAnUpgrade, ADeposedPrimaryWithNoWordNeedsForce) {
+  EXPECT_TRUE(FailedWith(PromoteDeposedPrimaryThatMissedTheWord(), Fault::kRefused, "may lack"));
+}
+
+TEST_F(TwoPromotions, ADeposedPrimaryDoesNotTrustItsOwnOldWord) {
+  EXPECT_TRUE(FailedWith(PromoteDeposedPrimaryThatMissedTheWord(), Fault::kRefused, "may lack"));
 }
 
 }  // namespace
