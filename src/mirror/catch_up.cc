@@ -16,11 +16,20 @@ bool IsNewGoal(const Added<CatchUpGoal>& goal, const Added<CatchUpGoal>& stored,
   return goal->since.version != 0 || (last == 0 && goal->end.position > 0);
 }
 
-bool NeedsGoal(const OpenLog& open_log, const Added<CatchUpGoal>& goal) {
+bool IsRefilling(const OpenLog& open_log) {
+  const DirectoryState& state = open_log.state();
+  if (!state.accepted_end || !state.settings.TakesEntries()) return false;
+  const Position goal = state.catch_up ? state.catch_up->end.position : 0;
+  return goal <= *state.accepted_end || goal > open_log.entries.last();
+}
+
+bool NeedsGoal(const OpenLog& open_log, const Added<CatchUpGoal>& goal, bool wants_any) {
   const DirectoryState& state = open_log.state();
   const Settings& own = state.settings;
-  return IsNewGoal(goal, state.catch_up, open_log.entries.last()) && own.TakesEntries() &&
-         own.followed == goal->since.reign && own.level >= FormatLevel::kSafeguards;
+  if (!goal || !(wants_any || IsNewGoal(goal, state.catch_up, open_log.entries.last())))
+    return false;
+  return own.TakesEntries() && own.followed == goal->since.reign &&
+         own.level >= FormatLevel::kSafeguards;
 }
 
 }  // namespace harbor

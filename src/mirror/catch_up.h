@@ -15,7 +15,11 @@ Added<CatchUpGoal> GoalFor(const OpenLog& open_log, const Peer& peer, Position e
 // that a log which only lags is not taken for one that has yet to catch up.
 bool IsNewGoal(const Added<CatchUpGoal>& goal, const Added<CatchUpGoal>& stored, Position last);
 
-// Whether a sink must store the goal of a probe before it answers.
-bool NeedsGoal(const OpenLog& open_log, const Added<CatchUpGoal>& goal);
+// Whether a sink has accepted a loss, and has reached no goal that lies beyond it.
+bool IsRefilling(const OpenLog& open_log);
+
+// Whether a sink must store the goal of a probe before it answers. One that `wants_any` takes
+// another of the same ruling.
+bool NeedsGoal(const OpenLog& open_log, const Added<CatchUpGoal>& goal, bool wants_any);
 
 }  // namespace harbor

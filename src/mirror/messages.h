@@ -92,9 +92,10 @@ struct SinkState {
   std::optional<SinkTime> time;
   FormatLevel level = FormatLevel::kUnknown;  // Of its log, which takes nothing from a higher one.
   Added<CatchUpGoal> catch_up;                // As it has stored it.
+  Added<bool> wants_goal;                     // It has gone back since, so that no longer holds.
   HARBOR_FIELDS(takes_entries, last, last_term, has_source_last, reign, followed, origin_name,
                 filter, seed, may_go_back, progress, primaries, damage, wants_rows, lacks_room,
-                time, level, catch_up);
+                time, level, catch_up, wants_goal);
 };
 
 // Asks, linearizably, where the sink stands. kCorrupt: its log is closed for having lost data.

@@ -173,7 +173,7 @@ Task<SinkState> Shipper::FirstAnswer(Position last) {
     // It was asked without the log's end, so it tells nothing of a sink that is ahead or apart.
     if (answer.ok() && Now() < early->asked_at + kLeastPatience && early->peer == sink_->id &&
         HoldsEndOf(*answer) && last - answer->last <= kMostBehindWhenEarly &&
-        !IsNewGoal(goal_, answer->catch_up, answer->last)) {
+        !answer->wants_goal.value_or(false) && !IsNewGoal(goal_, answer->catch_up, answer->last)) {
       // The former owner may have shown a higher watermark since.
       shown_from_ = last;
       co_return std::move(*answer);
@@ -189,7 +189,7 @@ Task<SinkState> Shipper::Ask(Position last, Reign to_join) {
   probe.to_join = to_join;
   if (const Word word = to_join.empty() ? Word{} : WordToSend(cluster_)) probe.news.awaited = *word;
   probe.awaits_room = awaits_room_;
-  probe.catch_up = goal_;
+  if (goal_) probe.catch_up = CatchUpGoal{goal_->since, {last, probe.last_term}};
   if (auto time = sender_.clocks().ForSink()) probe.time = std::move(*time);
   Gather<SinkState> call;
   // On the batches' own connection, so that a dead one is found out and replaced.

@@ -60,8 +60,9 @@ Task<SinkState> Sink::Describe(Probe probe) {
     if (!probe.to_join.empty()) co_await JoinReign(open_log_, probe.to_join, probe.news);
     co_await SettleEnd();
     // Last, so that no answer shows the reign as followed without it.
-    if (NeedsGoal(open_log_, probe.catch_up)) {
+    if (NeedsGoal(open_log_, probe.catch_up, WantsGoal())) {
       co_await open_log_.directory->Commit({.catch_up = probe.catch_up}).Get();
+      has_taken_goal_ = true;
     }
     damage = open_log_.landed.WhyUnsound();
   }
@@ -91,8 +92,12 @@ Task<SinkState> Sink::Describe(Probe probe) {
       .lacks_room = lacks_room,
       .time = TimeForReceipt(open_log_),
       .level = state.settings.level,
-      .catch_up = state.catch_up};
+      .catch_up = state.catch_up,
+      .wants_goal = WantsGoal()};
 }
+
+// Only a takeover accepts a loss, so a goal that this owner has taken is from after that.
+bool Sink::WantsGoal() const { return !has_taken_goal_ && IsRefilling(open_log_); }
 
 bool Sink::LacksRoomAfter(Position last) const {
   const Cluster& cluster = open_log_.context.cluster;

@@ -48,6 +48,7 @@ class Sink {
 
   Task<SinkState> Describe(Probe probe);
   Task<> SettleEnd();
+  bool WantsGoal() const;
   bool LacksRoomAfter(Position last) const;
   void NoteLag(int64_t lag_ms);
   Task<> Run();
@@ -84,6 +85,7 @@ class Sink {
   LargeTurn large_turn_;
   Signal answers_;
   Address heir_;
+  bool has_taken_goal_ = false;
   Scope scope_;
 };
 

@@ -6,6 +6,8 @@
 #include "log/commit/collection.h"
 #include "mirror/loss_notice.h"
 #include "storage/blocks/messages.h"
+#include "testkit/simulator/console.h"
+#include "testkit/simulator/lost_extents.h"
 #include "testkit/simulator/operator.h"
 #include "testkit/simulator/scenario.h"
 #include "testkit/simulator/storage_audit.h"
@@ -161,6 +163,35 @@ TEST_F(Confirmation, NoneIsShownOnceTheLossIsAccepted) {
   const AcceptLoss accept{kLog, lost.epoch, AcceptedLoss::kWholeLog};
   std::ignore = scenario_.Attempt(dr_.admin().network().Call(heir, accept));
   EXPECT_EQ(scenario_.Watermark(), std::nullopt);
+}
+
+TEST_F(Confirmation, AStandbyThatIsGettingLostEntriesAgainNeedsForce) {
+  scenario_.monitor().ExcuseWatermarks(true);
+  dr_.ledger(kLog).AllowGoingBack();
+  const auto objection = [this] {
+    Console console(dr_);
+    return scenario_.Attempt(Promote(console, {.dry_run = true}))->may_lack;
+  };
+  const auto lose_entries = [](const Message& message) {
+    return Fate{.lost = ShipsEntries(message)};
+  };
+  dr_.Boot(scenario_.Owner(dr_));
+  const Position confirmed = scenario_.Write();
+  scenario_.AwaitWatermark(confirmed);
+  scenario_.RunFor(2s);
+  scenario_.intercept = lose_entries;
+  LoseEndOf(kLog);
+  ASSERT_LT(*Accept(scenario_, dr_, kLog, AcceptedLoss::kTail), confirmed);
+  scenario_.RunFor(3s);
+  EXPECT_NE(objection().find("has not caught up"), std::string::npos);
+
+  scenario_.intercept = nullptr;
+  AwaitMirrored(scenario_, scenario_.primary());
+  scenario_.intercept = lose_entries;
+  scenario_.Write(3);
+  dr_.Boot(scenario_.Owner(dr_));
+  scenario_.RunFor(10s);
+  EXPECT_EQ(objection(), "") << "now it only lags";
 }
 
 TEST(IdleRelay, ShowsNoWatermarkThatAConsistentPromotionHasDropped) {
