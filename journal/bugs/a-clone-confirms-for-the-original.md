@@ -14,4 +14,5 @@
 
 **Cost** A field in the settings. A site whose nodes all move at once needs that command.
 
-**Attacked** A model found that the fix seldom works for a large standby. Its nodes are recorded only if the sender's six addresses overlap the eight in the peer's entry. That is open, and has no test of its own. The ids could come in the reply to a call to the entry's addresses.
+**Attacked** A model found that the first fix seldom worked for a large standby. Its nodes were recorded only if the six addresses that it told of overlapped the eight in the peer's entry, and any overlap also passed for proof.
+Now the primary records the nodes that answer at the entry's addresses. Before it follows to others, it asks there whether any of those nodes is alive. That costs one more small call to each address every 2 s.

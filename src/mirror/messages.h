@@ -60,8 +60,7 @@ struct Whereabouts {
   using Reply = Empty;
 
   Origin sender;
-  Added<std::vector<NodeId>> nodes;  // Its first few that are alive.
-  HARBOR_FIELDS(sender, nodes);
+  HARBOR_FIELDS(sender);
 };
 
 // Where a seed goes on, beside the row that is wanted.

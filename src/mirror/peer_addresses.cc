@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "log/owner/open_log.h"
-#include "mirror/known_sites.h"
 #include "mirror/own_settings.h"
 #include "mirror/peer_link.h"
 
@@ -46,13 +45,39 @@ Task<std::vector<Address>> FindLive(Cluster& cluster, Peer peer) {
   co_return live;
 }
 
+std::vector<NodeId> KnownNodes(const Settings& own, const std::string& peer) {
+  const bool has_some = own.peer_nodes && own.peer_nodes->contains(peer);
+  return has_some ? own.peer_nodes->at(peer) : std::vector<NodeId>{};
+}
+
+// The answers of those that are the peer's.
+Task<std::vector<AskForNodes::Reply>> AskForKnownNodes(Cluster& cluster, Peer peer) {
+  const AskForNodes request{KnownNodes(cluster.settings(), peer.name)};
+  Gather<AskForNodes::Reply> calls;
+  for (const Address& address : peer.addresses) {
+    calls.Add(0, cluster.network().Call(PeerAt(peer.name, address), request, kAskOptions));
+  }
+  std::vector<AskForNodes::Reply> answers;
+  while (auto call = co_await calls.Next()) {
+    if (call->result.ok() && call->result->cluster == peer.id) answers.push_back(*call->result);
+  }
+  co_return answers;
+}
+
+// Had its nodes only moved, nothing would tell whether the originals still run.
+Task<bool> HasOtherNodes(Cluster& cluster, Peer moved) {
+  if (KnownNodes(cluster.settings(), moved.name).empty()) co_return true;
+  const auto answers = co_await AskForKnownNodes(cluster, std::move(moved));
+  co_return !answers.empty() && std::ranges::none_of(answers, &AskForNodes::Reply::has_any);
+}
+
 Task<> Refresh(Cluster& cluster, Peer peer, std::vector<Address> rumoured = {}) {
   const ClusterId own = cluster.settings().id;
   std::vector<Address> live = co_await FindLive(cluster, peer);
-  if (live.empty()) {
+  if (live.empty() && !rumoured.empty()) {
     Peer moved = peer;
     moved.addresses = std::move(rumoured);
-    live = co_await FindLive(cluster, std::move(moved));
+    if (co_await HasOtherNodes(cluster, moved)) live = co_await FindLive(cluster, moved);
   }
   const std::vector<Address> fresh = RefreshedAddresses(peer.addresses, live);
   if (fresh == peer.addresses) co_return;
@@ -66,25 +91,44 @@ Task<> Refresh(Cluster& cluster, Peer peer, std::vector<Address> rumoured = {}) 
   spdlog::info("peer {} has other nodes than its entry named; the entry now follows", peer.name);
 }
 
-template <class T>
-size_t CountShared(const std::vector<T>& one, const std::vector<T>& other) {
-  return std::ranges::count_if(one, [&](const T& item) { return std::ranges::count(other, item); });
-}
-
-size_t CountKnownNodes(const Settings& own, const Whereabouts& news) {
-  if (!own.peer_nodes || !news.nodes) return 0;
-  const auto known = own.peer_nodes->find(news.sender.name);
-  return known == own.peer_nodes->end() ? 0 : CountShared(known->second, *news.nodes);
-}
-
 // Only a primary confirms writes. It notes them only once most are new, since each change of the
 // settings costs every log a commit.
-void NoteNodes(Settings& own, const Whereabouts& news) {
-  if (own.level < FormatLevel::kSafeguards || !own.TakesWrites() || !news.nodes) return;
-  if (2 * CountKnownNodes(own, news) > news.nodes->size()) return;
-  if (!own.peer_nodes) own.peer_nodes.emplace();
-  (*own.peer_nodes)[news.sender.name] = *news.nodes;
-  std::erase_if(*own.peer_nodes, [&](const auto& one) { return !own.FindPeer(one.first); });
+Task<> NoteNodes(Cluster& cluster, Peer peer) {
+  if (cluster.settings().level < FormatLevel::kSafeguards || !cluster.settings().TakesWrites()) {
+    co_return;
+  }
+  std::vector<NodeId> nodes;
+  for (const AskForNodes::Reply& answer : co_await AskForKnownNodes(cluster, peer)) {
+    nodes.push_back(answer.self);
+  }
+  const std::vector<NodeId> known = KnownNodes(cluster.settings(), peer.name);
+  const auto is_known = [&known](NodeId node) { return std::ranges::count(known, node) > 0; };
+  if (nodes.empty() || 2 * std::ranges::count_if(nodes, is_known) > std::ssize(nodes)) co_return;
+  co_await NoteInOwnSettings(cluster, [name = peer.name, nodes](Settings& own) {
+    if (!own.TakesWrites()) return;
+    if (!own.peer_nodes) own.peer_nodes.emplace();
+    (*own.peer_nodes)[name] = nodes;
+    std::erase_if(*own.peer_nodes, [&](const auto& one) { return !own.FindPeer(one.first); });
+  });
+  spdlog::info("recorded the nodes of peer {}", peer.name);
+}
+
+Task<AskForNodes::Reply> TellOfNodes(Cluster& cluster, AskForNodes request) {
+  const bool has_any = std::ranges::any_of(request.nodes, [&cluster](NodeId node) {
+    const Member* member = cluster.view().Find(node);
+    return member != nullptr && member->Alive();
+  });
+  co_return {cluster.settings().id, cluster.self(), has_any};
+}
+
+Task<Empty> HearWhereabouts(Cluster& cluster, Whereabouts news) {
+  const Peer* peer = cluster.settings().FindPeer(news.sender.name);
+  // Only its id tells a peer from another cluster of that name.
+  if (peer == nullptr || peer->id == ClusterId{}) co_return {};
+  std::vector<Address>& addresses = news.sender.addresses;
+  addresses.resize(std::min(addresses.size(), kMostAddresses));
+  co_await Refresh(cluster, *peer, addresses);
+  co_return {};
 }
 
 }  // namespace
@@ -110,9 +154,7 @@ Task<> KeepTellingWhereabouts(OpenLog& open_log) {
     const auto tell_one_of = [&](const std::vector<Address>& addresses) {
       if (addresses.empty()) return;
       calls.Add(0, cluster.network().Call(addresses[round % addresses.size()],
-                                          Whereabouts{OriginFrom(cluster),
-                                                      FirstLiveNodes(cluster.view(), kEnoughLive)},
-                                          kAskOptions));
+                                          Whereabouts{OriginFrom(cluster)}, kAskOptions));
     };
     if (cluster.settings().TakesEntries()) tell_one_of(open_log.state().origin.addresses);
     for (const Peer& peer : cluster.settings().peers) {
@@ -123,24 +165,11 @@ Task<> KeepTellingWhereabouts(OpenLog& open_log) {
   }
 }
 
-Task<Empty> HearWhereabouts(Cluster& cluster, Whereabouts news) {
-  const Peer* peer = cluster.settings().FindPeer(news.sender.name);
-  // Only its id tells a peer from another cluster of that name.
-  if (peer == nullptr || peer->id == ClusterId{}) co_return {};
-  std::vector<Address>& addresses = news.sender.addresses;
-  addresses.resize(std::min(addresses.size(), kMostAddresses));
-  if (CountShared(addresses, peer->addresses) > 0) {
-    co_await Refresh(cluster, *peer, addresses);
-    const auto before = cluster.settings().peer_nodes;
-    co_await NoteInOwnSettings(cluster, [news](Settings& own) { NoteNodes(own, news); });
-    if (Pack(cluster.settings().peer_nodes) != Pack(before)) {
-      spdlog::info("recorded the nodes of peer {}", news.sender.name);
-    }
-  } else if (CountKnownNodes(cluster.settings(), news) == 0) {
-    // Its nodes were replaced. Had they moved, nothing would tell whether the originals still run.
-    co_await Refresh(cluster, *peer, addresses);
-  }
-  co_return {};
+void ServeWhereabouts(RpcServer& server, Cluster& cluster) {
+  server.Handle<Whereabouts>(
+      [&cluster](Whereabouts news) { return HearWhereabouts(cluster, std::move(news)); });
+  server.Handle<AskForNodes>(
+      [&cluster](AskForNodes request) { return TellOfNodes(cluster, std::move(request)); });
 }
 
 Task<> KeepPeerAddresses(Cluster& cluster) {
@@ -153,6 +182,7 @@ Task<> KeepPeerAddresses(Cluster& cluster) {
     Gather<> peers;
     for (const Peer& peer : view.settings.peers) {
       peers.Add(0, Refresh(cluster, peer));
+      peers.Add(0, NoteNodes(cluster, peer));
     }
     // What fails is tried again in the next round.
     while (co_await peers.Next()) {

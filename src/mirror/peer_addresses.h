@@ -17,7 +17,24 @@ Task<> KeepPeerAddresses(Cluster& cluster);
 // Keeps telling the log's source, and each peer, where this cluster is, since they cannot ask once
 // all the nodes that they knew are gone. For the first log. Never ends.
 Task<> KeepTellingWhereabouts(OpenLog& open_log);
-// If no known address of that peer answers, and the same cluster does at the new ones, takes those.
-Task<Empty> HearWhereabouts(Cluster& cluster, Whereabouts news);
+
+// Any node answers.
+struct AskForNodes {
+  static constexpr std::string_view kMethod = "mirror.nodes";
+  struct Reply {
+    ClusterId cluster{};
+    NodeId self{};
+    bool has_any = false;  // Whether one of `nodes` is alive there.
+    HARBOR_FIELDS(cluster, self, has_any);
+  };
+
+  std::vector<NodeId> nodes;
+  HARBOR_FIELDS(nodes);
+};
+
+// If no known address of a peer answers, and the same cluster does at those that it tells of, takes
+// those. But a primary never follows nodes that answered at the known ones, since they may be
+// copies.
+void ServeWhereabouts(RpcServer& server, Cluster& cluster);
 
 }  // namespace harbor

@@ -324,8 +324,7 @@ void HandleComparison(RpcServer& server, LogHost& host) {
 
 void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   server.Handle<Locate>([&cluster](Locate request) { return OnLocate(cluster, request); });
-  server.Handle<Whereabouts>(
-      [&cluster](Whereabouts news) { return HearWhereabouts(cluster, std::move(news)); });
+  ServeWhereabouts(server, cluster);
   ServeWords(server, cluster);
   ServeAges(server, cluster);
   server.Handle<WarmTables>([&cluster, &host](WarmTables request) {

@@ -2,13 +2,17 @@
 
 import re
 
+import pytest
+
 from harness import wait_until
 
 
-def test_a_standbys_nodes_at_other_addresses_get_nothing_until_they_are_named(init_site, ports):
+@pytest.mark.parametrize("size", [3, 20])
+def test_a_standbys_nodes_at_other_addresses_get_nothing_until_they_are_named(
+        init_site, ports, size):
     east, west = (
-        init_site(name, "--role", role, "--code", "3x", "--nodes", 3, "--logs", 1).start_all()
-        for name, role in (("east", "primary"), ("west", "standby")))
+        init_site(name, "--role", role, "--code", "3x", "--nodes", nodes, "--logs", 1).start_all()
+        for name, role, nodes in (("east", "primary", 3), ("west", "standby", size)))
     east.run("peer", "add", "west")
     wait_until(lambda: any("recorded the nodes of peer west" in log.read_text()
                            for log in east.dir.glob("east-*.log")))
