@@ -1,4 +1,4 @@
-# A replaced primary still confirms in two ways through another peer (open)
+# A replaced primary confirmed in two ways through another peer
 
 **Found by** a model that attacked the [fix for waits through a third site](wait-confirms-an-ended-era-through-a-third-site.md). 0.4.0 has both.
 
@@ -9,8 +9,12 @@
 
 **Cause** Only a receipt from the promoted peer could show that the era stands, and neither request asked for one.
 
-**The first case** A fix was built: a wait with an era needed every awaited peer, even if it named one. Such a wait then answered 0 while any other peer was down, which breaks programs that follow the manual, and an existing test. A named wait speaks of that peer alone, so it was taken out. `OpenBug.AWaitThatNamesAPeerSucceedsInAnEraThatAnotherHasEnded` shows this.
+**Fix** One rule: whatever speaks for an era needs a new receipt from every awaited peer that could end it. So a wait with an era needs them all even if it names one, and a filtered peer that may lead is awaited for all keys.
+A filtered peer only receives by default. Its promotion then ends no era and drops none of the primary's writes, so it still delays only its own keys.
 
-**The second case** To the old primary, a promotion behind a cut link is a cut link, and a filtered peer that is cut off must not delay other keys. So it cannot be stopped. A filtered peer only receives by default, and then deposes nobody, so the writes stay. `OpenBug.APrimaryConfirmsOtherKeysAfterAFilteredPeerIsPromoted` shows this.
+**Tried before** The first half was once taken out, because such a wait answers 0 while another peer is down. But its 1 was false. A wait that names only a peer keeps its meaning.
+And `promote` once needed `--force` on a filtered copy. That stopped no confirmation, and broke the promise that any awaited peer may be promoted.
 
-**Tried** `promote` needed `--force` on a filtered copy whose primary awaited a peer with other keys. That stopped no confirmation, and it broke the promise that any awaited peer may be promoted: `ConfirmingStories.AStandbyThatNeedsNoForceHasEveryConfirmedReply` failed. It was undone.
+**Test** `ReplacedPrimary.*`, of which two failed before, and `ended_era` in `awaiting.pml`.
+
+**Cost** Those waits answer 0, and those replies are `UNCONFIRMED`, until the peer that is down returns or is paused.

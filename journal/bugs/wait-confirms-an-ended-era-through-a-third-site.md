@@ -8,6 +8,6 @@
 
 **Fix** A wait with an era and no peer's name asks `Keepers`, as a confirmed reply does. A wait that names a peer speaks only of that peer, as before.
 
-**Test** `WaitTest.AWaitWithAnEraAndNoNameNeedsEveryPeerThatIsAwaited`, and `ANY_PEER` in `awaiting.pml`.
+**Test** `WaitTest.AWaitWithAnEraNeedsEveryPeerThatIsAwaited`, and `ANY_PEER` in `awaiting.pml`.
 
 **Cost** Such a wait takes as long as the slowest peer, and answers 0 while one is down and not paused.

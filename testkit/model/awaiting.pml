@@ -8,6 +8,7 @@
  *   holds_confirmed      It has every confirmed write of a key that it keeps, unless the primary set it aside by a word
  *                        that neither it nor a site in its reach had heard.
  *   quick_promotion      The guard lets through a standby that nobody has set aside, however far it lags.
+ *   ended_era            Nothing new is confirmed once a standby that may lead, and was never set aside, is promoted.
  *   ended_pauses         A reign awaits every peer that was not paused in that reign.
  *
  * Each of these weakenings must fail. The first four were the rules of 0.4.0.
@@ -20,6 +21,7 @@
  *   ANY_GOAL        a goal from an earlier time of being awaited will do
  *   LATEST_GOAL     each new owner's goal replaces the one before
  *   STALE_EVIDENCE  the filter that a log has stored is never widened
+ *   ONLY_KEEPERS    a peer that may lead is not awaited for keys that it drops
  *   NO_EXCEPTION    this one strengthens `holds_confirmed` instead, and shows the case that no site can tell
  *
  * Assumed: a seed is exact and takes one step; the reign between a handover and the return confirms nothing.
@@ -51,6 +53,7 @@ mtype asked = wide, told = wide, stored = unknown;
 /* The standbys. */
 byte held[2], heard[2], goal_since[2], goal_end[2];
 mtype copy = wide;
+bool c_may_lead;
 
 /* For the properties only. */
 #define NOBODY 2
@@ -62,7 +65,11 @@ bool paused_in_reign[2], is_current[2] = true;
 #else
 #define MayKeep (asked == wide || (told != unknown -> told : stored) != narrow)
 #endif
+#ifdef ONLY_KEEPERS
 #define MustHold(peer) (Since(peer) != ASIDE && (peer == B || MayKeep))
+#else
+#define MustHold(peer) (Since(peer) != ASIDE && (peer == B || MayKeep || c_may_lead))
+#endif
 #define Holds(peer) (held[peer] == last && (peer == B || told != unknown))
 #define Vouches(peer) (MustHold(peer) && Holds(peer) && (peer == B || told == wide))
 #define IsLate(peer) (MustHold(peer) && !Holds(peer))
@@ -157,6 +164,7 @@ inline Steps(peer) {
 
 active proctype Sites() {
   bool quick_promotion = true;
+  if :: c_may_lead = true :: skip fi;
   do
   :: atomic { last < WRITES -> last++ }
   :: atomic { (Vouches(B) || Vouches(C)) && !IsLate(B) && !IsLate(C) -> confirmed = last }
@@ -185,10 +193,14 @@ active proctype Sites() {
 #endif
 
 active proctype Judge() {
-  bool holds_confirmed, ended_pauses;
+  bool holds_confirmed, ended_era, ended_pauses;
   atomic {
     holds_confirmed = promoted == NOBODY || !CouldKnow || (promoted == C && copy == narrow) || held[promoted] >= confirmed;
     assert(holds_confirmed);
+#ifndef ANY_PEER
+    ended_era = promoted == NOBODY || set_aside_in[promoted] > 0 || (promoted == C && !c_may_lead) || held[promoted] >= confirmed;
+    assert(ended_era);
+#endif
     ended_pauses = (Since(B) != ASIDE || paused_in_reign[B]) && (Since(C) != ASIDE || paused_in_reign[C]);
     assert(ended_pauses)
   }

@@ -12,6 +12,7 @@ def test_every_property_holds():
 
 
 @pytest.mark.parametrize("weakening, broken", [
+    ("ONLY_KEEPERS", "ended_era"),
     ("ASKED_FILTER", "holds_confirmed"), ("ANY_PEER", "holds_confirmed"),
     ("PAUSE_STAYS", "ended_pauses"), ("NO_GUARD", "holds_confirmed"),
     ("ASK_NOBODY", "holds_confirmed"), ("NO_GOAL", "holds_confirmed"),

@@ -10,8 +10,9 @@ namespace harbor::resp {
 namespace {
 
 // A copy keeps its old filter until it is seeded again, so the settings alone tell nothing.
+// One that may lead can end the era for all keys, and only its receipt shows that it has not.
 Filter WidestFilterOf(const ServedLog& log, const Peer& peer) {
-  if (!log.KnowsFilterOf(peer.name)) return {};
+  if (!log.KnowsFilterOf(peer.name) || log.MayLead(peer.name)) return {};
   Filter widest = log.FilterAt(peer);
   if (peer.filter.Covers(widest)) return peer.filter;
   if (!widest.Covers(peer.filter)) {

@@ -44,7 +44,7 @@ class Keepers {
   struct Copy {
     std::string peer;
     Filter filter;  // The keys that its watermark speaks for.
-    Filter widest;  // The keys that it may keep, now or after a seed.
+    Filter widest;  // The keys whose replies wait for it.
   };
 
   std::vector<Copy> copies_;

@@ -268,7 +268,8 @@ Task<> AwaitKeyInLog(Client& client, std::shared_ptr<ServedLog> log, KeyWait& wa
     return keeps && Covers(*log, peer, last) && log->LastReceiptFrom(peer.name) > stale;
   };
   wait.held = co_await AwaitLog(*log, deadline, [&] {
-    if (name || !era) return std::ranges::any_of(client.node.view().settings.peers, holds);
+    const bool is_held = std::ranges::any_of(client.node.view().settings.peers, holds);
+    if (!is_held || !era) return is_held;
     // Any one peer may have been promoted, and so have ended the era.
     const Keepers keepers(*log);
     return *era == EraOf(log->settings()) &&

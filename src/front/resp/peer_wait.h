@@ -13,7 +13,7 @@ Task<int64_t> AwaitPeers(Client& client, int64_t wanted, Instant deadline);
 
 // For HARBOR.WAIT: whether by the deadline the peer, or with no name any that keeps the key, says
 // anew that it holds all that the key's log does. With an `era`, it is an error unless that is
-// still the cluster's, and no name means all the peers that a confirming user would wait for.
+// still the cluster's, and all the peers that a confirming user would wait for must say so too.
 Task<bool> AwaitKeyAtPeer(Client& client, BytesView key, std::optional<std::string> name,
                           std::optional<BytesView> era, Instant deadline);
 

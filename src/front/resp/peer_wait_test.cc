@@ -204,7 +204,7 @@ TEST_F(WaitTest, NoWaitRestsOnAReceiptFromBeforeItsCall) {
   }
 }
 
-TEST_F(WaitTest, AWaitWithAnEraAndNoNameNeedsEveryPeerThatIsAwaited) {
+TEST_F(WaitTest, AWaitWithAnEraNeedsEveryPeerThatIsAwaited) {
   Caller& caller = Connect();
   const std::string era = " ERA " + EraOf(router.settings());
   const auto answer_by_dr_alone = [&](const std::string& wait) {
@@ -215,7 +215,7 @@ TEST_F(WaitTest, AWaitWithAnEraAndNoNameNeedsEveryPeerThatIsAwaited) {
   };
   Peer& audit = router.settings().peers[1];
   EXPECT_EQ(answer_by_dr_alone("HARBOR.WAIT b 50"), "+OK :0");
-  EXPECT_EQ(answer_by_dr_alone("HARBOR.WAIT b dr 50"), "+OK :1");
+  EXPECT_EQ(answer_by_dr_alone("HARBOR.WAIT b dr 50"), "+OK :0");
   audit.filter = {{"other"}};
   EXPECT_EQ(answer_by_dr_alone("HARBOR.WAIT b 50"), "+OK :1");
   router.log(0).knows_filters = false;

@@ -110,6 +110,8 @@ class OpenLog::Served final : public ServedLog {
 
   bool KnowsFilterOf(std::string_view peer) const override { return FilterToldBy(peer) != nullptr; }
 
+  bool MayLead(std::string_view peer) const override { return !network_.IsReceiver(peer); }
+
   uint64_t LastReceiptFrom(std::string_view peer) const override {
     const auto found = last_receipts_.find(peer);
     return found == last_receipts_.end() ? 0 : found->second;
@@ -181,6 +183,7 @@ class OpenLog::Served final : public ServedLog {
   }
 
   OpenLog* open_log_;
+  const Network& network_ = open_log_->context.cluster.network();
   const Instant opened_at_ = Now();
   Settings last_settings_;
   Position last_position_ = 0;

@@ -51,6 +51,8 @@ class ServedLog {
   virtual const Filter& FilterAt(const Peer& peer) const = 0;
   // False if the peer has told no owner its filter, so that FilterAt is only what the settings ask.
   virtual bool KnowsFilterOf(std::string_view peer) const = 0;
+  // Whether the peer's promotion would depose this cluster.
+  virtual bool MayLead(std::string_view /*peer*/) const { return false; }
   // Receipts are numbered as they come, from all peers together. 0 for none.
   virtual uint64_t LastReceiptFrom(std::string_view peer) const = 0;
   // Has an entry committed soon, even if nothing is written. False if the log takes no writes.
