@@ -52,12 +52,16 @@ class Answerer {
 
   Task<AwaitWatermarks::Reply> Answer(AwaitWatermarks request) {
     const Instant deadline = Now() + kPoll;
+    std::map<LogId, Asked> asked;
+    for (const Goal& goal : request.goals) {
+      if (const auto log = logs_.Find(goal.log)) asked[goal.log] = Ask(log, request.peer);
+    }
     co_await FindEnds(request.goals);
     AwaitWatermarks::Reply reply;
     for (Goal& goal : request.goals) {
-      const std::shared_ptr<ServedLog> log = logs_.Find(goal.log);
+      const auto& [log, stale] = asked[goal.log];
       if (!log || !goal.position) continue;
-      goal.held = co_await AwaitPeer(*log, request.peer, *goal.position, deadline);
+      goal.held = co_await AwaitPeer(*log, request.peer, *goal.position, stale, deadline);
       reply.settings = std::max(reply.settings, EditionOf(log->settings()));
       reply.goals.push_back(std::move(goal));
     }
@@ -66,6 +70,16 @@ class Answerer {
   }
 
  private:
+  struct Asked {
+    std::shared_ptr<ServedLog> log;
+    uint64_t stale = 0;  // The peer may have lost what it confirmed up to this receipt.
+  };
+
+  static Asked Ask(const std::shared_ptr<ServedLog>& log, const std::string& peer) {
+    if (log->Watermark(peer) >= log->committed()) log->AskForReceipts();
+    return {log, log->LastReceiptFrom(peer)};
+  }
+
   Task<> FindEnds(std::vector<Goal>& goals) {
     const auto has_position = [](const Goal& goal) { return goal.position.has_value(); };
     if (std::ranges::all_of(goals, has_position)) co_return;
@@ -97,10 +111,10 @@ class Answerer {
   }
 
   Task<std::optional<Filter>> AwaitPeer(ServedLog& log, const std::string& name, Position goal,
-                                        Instant deadline) {
+                                        uint64_t stale, Instant deadline) {
     while (!log.closed()) {
       const Peer* peer = logs_.view().settings.FindPeer(name);
-      if (peer != nullptr && log.Watermark(name) >= goal) {
+      if (peer != nullptr && log.Watermark(name) >= goal && log.LastReceiptFrom(name) > stale) {
         RequireNotRejoining(log);
         co_return log.FilterAt(*peer);
       }

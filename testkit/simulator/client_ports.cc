@@ -30,6 +30,7 @@ resp::Node& ClientPorts::PortOf(Node& node) {
                 {"following", hash, Access::kAdmin, false, true}},
       .await_peer = std::bind_front(AwaitPeerCatchUp, std::ref(node.core->cluster())),
       .find_primary = std::bind_front(&Core::FindPrimaryMap, node.core)};
+  ServePeerCatchUp(node.core->server(), node.core->logs());
   const auto port = std::make_shared<resp::Node>(node.core->logs(), std::move(options));
   node.machine.Own(std::make_unique<std::shared_ptr<resp::Node>>(port));
   ports_[&node] = port;

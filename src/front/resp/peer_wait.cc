@@ -79,7 +79,7 @@ class PeerCount {
     if (!has_seen && !node_.view().settings.TakesWrites()) co_return co_await CountNobody();
     // Watermarks from before the call say nothing of a peer that has since been cut off.
     const bool is_stale = goal_.empty() || CountHolding(goal_) > 0;
-    if (is_stale && !AddNewEntryToGoal() && !has_seen) co_return co_await CountNobody();
+    if (is_stale && !AskForNewReceipt() && !has_seen) co_return co_await CountNobody();
     JoinRounds();
     // Its reply waits for that one's anyway, and thousands must not wake at each watermark.
     co_await earlier_wait_.Get();
@@ -113,13 +113,12 @@ class PeerCount {
     }
   }
 
-  bool AddNewEntryToGoal() {
-    for (auto& [log, position] : goal_) {
+  bool AskForNewReceipt() {
+    for (const auto& [log, position] : goal_) {
       const std::shared_ptr<ServedLog> served = node_.RouteOf(log).here;
-      if (!served) continue;
-      const Position next = served->committed() + 1;
-      if (!served->Beat()) continue;
-      position = std::max(position, next);
+      if (!served || !served->settings().TakesWrites()) continue;
+      stale_receipt_ = {served, LastReceipt(*served)};
+      served->AskForReceipts();
       return true;
     }
     return false;
@@ -137,7 +136,8 @@ class PeerCount {
   bool Holds(const Peer& peer, const Goal& goal) const {
     return std::ranges::all_of(goal, [&](const auto& part) {
       const std::shared_ptr<ServedLog> log = node_.LastServed(part.first);
-      return log && Covers(*log, peer, part.second) && KeepsAll(log->FilterAt(peer));
+      if (!log || !Covers(*log, peer, part.second) || !KeepsAll(log->FilterAt(peer))) return false;
+      return log != stale_receipt_.first || log->LastReceiptFrom(peer.name) > stale_receipt_.second;
     });
   }
 
@@ -198,6 +198,7 @@ class PeerCount {
   const Future<> earlier_wait_;
   Goal goal_;
   Goal left_to_rounds_;
+  std::pair<std::shared_ptr<ServedLog>, uint64_t> stale_receipt_;
   std::map<std::string, std::shared_ptr<const PeerRounds::Round>> rounds_;
 };
 
