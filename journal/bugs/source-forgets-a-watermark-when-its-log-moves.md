@@ -1,4 +1,4 @@
-# A source forgot its peer's watermark when its log moved (partly open)
+# A source forgot its peer's watermark when its log moved
 
 **Found by** the simulator, and again by a model that reviewed 0.4.0's design.
 
@@ -9,13 +9,14 @@
 **Fix** The log stores the position before a handover, and when shipping has begun to fail. It serves only as a witness: no wait or trim rests on it. A lower answer from the peer lowers it before anything more is shipped.
 An owner that crashes before it has noticed the peer's silence still takes the last watermark with it. Storing it at intervals would cost every idle log a commit, and only narrow that gap.
 So an owner that has no watermark says where its log ended when it took over, since the peer can have confirmed no more. A standby whose holders have all restarted is not read until it has that much.
-That wait ends once no entry has come for 5 s, since a lost source must not block reads, or after a minute. It needs no level, and does not hold up a promotion.
+The takeover stores that position in its first commit. The wait ends sooner only if the source is silent for 5 s, since a lost source must not block reads, or says that it will ship no more. It does not hold up a promotion.
 
 Seed 7107913 of 0.4.0 was this bug: most of a relay's disks went back, and its source's log was handed off a second later.
 
-**Open** A model testing real processes found that the wait ends early beside a live source: if the standby's log moves, or one entry takes over 5 s to arrive. The Spin model has neither a second owner nor a timer.
-The position owed should be stored with the log, and the wait should end only when the source stops answering. Neither has been tried. `OpenBug.AStandbyIsReadShortIfEntriesComeSlowlyOrItsLogMoves` shows both.
+**Wrong guess** The first wait was in the owner's memory, and ended after 5 s with no entry, or after a minute. A model testing real processes read a short log beside a live source in both ways. `LostTail.AStandbyIsNotReadShortIfEntriesComeSlowlyOrItsLogMoves` failed for both.
+
+**What remains** Before `upgrade finalize` the position is not stored, so a move still ends the wait. A standby below full width cannot catch up, and is read as it is.
 
 **Test** `LostTail.ASourceRemembersWhatWasConfirmedWhenItsLogMoves`, `LostTail.AStandbyCatchesUpBeforeItIsReadIfItsSourceForgotTheWatermark`, and `testkit/model/arrears.pml`.
 
-**Cost** It needs level 3. One edit of the directory for each peer at a handover, before the writes pause. After both sites restart, a standby with a backlog is unreadable for up to a minute.
+**Cost** It needs level 3. One edit of the directory for each peer at a handover, before the writes pause. After both sites restart, a standby with a backlog is unreadable until it has that, even if its disks are full. `peer pause` at the source ends the wait.

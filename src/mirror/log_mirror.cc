@@ -14,6 +14,7 @@ LogMirror::LogMirror(OpenLog& open_log, PeerLinks& links, const MirrorOptions& o
     : open_log_(open_log), links_(links), options_(options), sink_(open_log) {
   scope_.Spawn(FollowPeers());
   scope_.Spawn(RecordWhatIsKept());
+  scope_.Spawn(SeeArrearsThrough(open_log, links));
   if (open_log.id() == LogId{}) {
     scope_.Spawn(KeepTellingWhereabouts(open_log));
     scope_.Spawn(KeepSpreadingWord(open_log));

@@ -23,6 +23,8 @@ constexpr Duration kLongestProof = 700ms;
 constexpr Duration kRetryAfterFailure = 100ms;
 constexpr Duration kLookInterval = 500ms;
 constexpr Duration kAskAgainInterval = 5s;
+// A source that is lost must not keep its standby from being read.
+constexpr Duration kLongestSilenceInArrears = 5s;
 
 using Answers = Poll<std::string, Recalled>;
 
@@ -208,6 +210,22 @@ Task<> AskAgain(OpenLog& open_log, PeerLinks& links, Duration& patience) {
                                 best.cluster, best.committed)});
 }
 
+Task<bool> SourceWillShipMore(OpenLog& open_log, PeerLinks& links) {
+  const DirectoryState& state = open_log.state();
+  const Position last = open_log.entries.last();
+  const Peer source{state.origin.name, state.origin.addresses};
+  if (source.addresses.empty()) co_return false;
+  const Recall request{
+      {open_log.id(), state.settings.id}, state.settings.name, last, state.history.IdAt(last)};
+  Contact contact;
+  Gather<Recalled> call;
+  call.Add(0, KeepAsking(open_log.context.cluster, links.To(source), source, request, contact));
+  auto answer = co_await call.Next(Now() + kLongestSilenceInArrears);
+  if (!answer || !answer->result.ok() || !CanBeWeighed(state, last)) co_return false;
+  const Recalled& word = *answer->result;
+  co_return word.possible.has_value() && Scales(state, last).FromSource(word, word.last) > 0;
+}
+
 // What a source's owner knows of one peer's watermark.
 struct Memory {
   Position confirmed = 0;
@@ -304,6 +322,17 @@ Task<> HeedLateWitnesses(OpenLog& open_log, PeerLinks& links, std::function<bool
     }
     co_await Sleep(kLookInterval);
   }
+}
+
+Task<> SeeArrearsThrough(OpenLog& open_log, PeerLinks& links) {
+  while (true) {
+    const Position before = open_log.entries.last();
+    co_await Sleep(kPatience);
+    if (!open_log.IsInArrears()) break;
+    if (open_log.entries.last() != before || co_await SourceWillShipMore(open_log, links)) continue;
+    if (open_log.entries.last() == before) break;
+  }
+  std::ignore = co_await Try(open_log.EndArrears());
 }
 
 }  // namespace harbor

@@ -50,4 +50,8 @@ Task<Recollection> AskPeersAbout(Cluster& cluster, PeerLinks& links, LogId log,
 // `has_fork` on a primary, and while nothing arrives on a standby. Never ends.
 Task<> HeedLateWitnesses(OpenLog& open_log, PeerLinks& links, std::function<bool()> has_fork);
 
+// A standby is not read while it lacks what it may once have confirmed, unless its source is silent
+// or will not ship that. Returns once the log is read again.
+Task<> SeeArrearsThrough(OpenLog& open_log, PeerLinks& links);
+
 }  // namespace harbor

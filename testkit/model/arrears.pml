@@ -6,6 +6,7 @@
  * Each of these weakenings must fail:
  *   NO_ARREARS   a source that knows no watermark vouches for the standby
  *   MUTE_HEIR    a source does not answer until its log is open, and the standby gives up
+ *   UNSTORED     the standby's next owner does not know what is owed, or a timer ends the wait
  */
 
 #define MOST 3
@@ -27,6 +28,9 @@ end:
   :: atomic { source_opens = true; has_watermark = false; inherited = written }
   :: atomic { source_opens -> source_opens = false }
   :: atomic { !has_restarted -> has_restarted = true; standby_opens = true }
+#ifdef UNSTORED
+  :: atomic { owed = 0 }
+#endif
   :: atomic { standby_opens && held > 0 -> held-- }
   :: atomic {
        standby_opens && !is_lost ->

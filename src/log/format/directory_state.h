@@ -51,6 +51,8 @@ struct DirectoryState {
   Added<std::map<std::string, PeerEvidence>> peer_evidence;
   Added<CatchUpGoal> catch_up;
   Added<std::vector<CopyId>> damaged;  // Keeps the invariant of storage/repair/damage_notes.h.
+  // A standby may have confirmed so much before its disks forgot. See mirror/recollection.h.
+  Added<Position> owed;
 
   // These follow from the rest, and are not stored.
   uint64_t log_bytes = 0;  // Of the segments.
@@ -83,7 +85,7 @@ struct DirectoryState {
                 rewind_to, widening, committed, grant, ancestors, trimmed_for, accepted_end,
                 sole_source, scrubbed_through_ms, retired, retired, retired, retired, retired,
                 retired, retired, roll_call, leads, suspects, past, mishaps, fork, peer_evidence,
-                catch_up, damaged);
+                catch_up, damaged, owed);
 };
 
 // Whether a log with this directory, ending at `last`, has all of its seed.

@@ -92,11 +92,12 @@ struct Edit {
   Added<std::pair<std::string, PeerEvidence>> peer_evidence;
   Added<CatchUpGoal> catch_up;
   Added<std::vector<CopyId>> damaged;
+  Added<bool> ends_arrears;
   HARBOR_FIELDS(settings, term, roll, write_file, move_file, replace_holder, checkpoint, trim,
                 origin, start_after, seed, rewind_to, committed, grant, narrow, history, widening,
                 sole_source, scrubbed_through_ms, retired, retired, retired, retired, retired,
                 retired, retired, leads, suspects, forget, pin, unpin, fork, peer_evidence,
-                catch_up, damaged);
+                catch_up, damaged, ends_arrears);
 };
 
 }  // namespace harbor

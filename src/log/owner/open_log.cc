@@ -6,10 +6,6 @@
 namespace harbor {
 namespace {
 
-// A source that is lost or paused must not keep a standby from being read. Nor must a long backlog.
-constexpr Duration kLongestUnfed = 5s;
-constexpr Duration kLongestArrears = 1min;
-
 const PeerEvidence* FindEvidence(const DirectoryState& state, std::string_view peer) {
   const Peer* entry = state.settings.FindPeer(peer);
   if (entry == nullptr || !state.peer_evidence) return nullptr;
@@ -153,7 +149,7 @@ class OpenLog::Served final : public ServedLog {
   }
 
   void PutOffWhileInArrears() const {
-    if (committed() < open_log_->owed_ && settings().TakesEntries()) {
+    if (open_log_->IsInArrears()) {
       Fail(Fault::kNotOwner, "the log is catching up with its source after a restart");
     }
   }
@@ -259,19 +255,17 @@ Position OpenLog::MayHaveConfirmed(std::string_view peer) const {
   return WatermarkOf(watermarks, peer) ? 0 : inherited_;
 }
 
-void OpenLog::PutOffReadsUntil(Position position) {
-  if (position <= entries.last() || !context.writable()) return;
-  owed_ = position;
-  scope.Spawn(EndArrearsUnlessFed());
+void OpenLog::PutOffReadsUntil(Position position) { owed_ = std::max(owed_, position); }
+
+// Below full width it could never catch up.
+bool OpenLog::IsInArrears() const {
+  return entries.last() < owed_ && state().settings.TakesEntries() && context.writable();
 }
 
-Task<> OpenLog::EndArrearsUnlessFed() {
-  for (const Instant give_up = Now() + kLongestArrears; Now() < give_up;) {
-    const Position before = entries.last();
-    co_await Sleep(kLongestUnfed);
-    if (entries.last() == before) break;
-  }
+Task<> OpenLog::EndArrears() {
   owed_ = 0;
+  if (!state().owed || !context.writable() || context.LacksNodes()) co_return;
+  co_await directory->Commit({.ends_arrears = true}).Get();
 }
 
 const PeerEvidence* OpenLog::EvidenceOf(std::string_view peer) const {

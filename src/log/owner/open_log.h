@@ -32,8 +32,10 @@ class OpenLog : public LogStore {
   Position LastConfirmedBy(std::string_view peer) const;
   // The most that the peer can have confirmed to an earlier owner, until it answers this one.
   Position MayHaveConfirmed(std::string_view peer) const;
-  // For a standby that may once have confirmed so much. It lasts only while entries arrive.
+  // For a standby that may once have confirmed so much. It lasts until then, or until EndArrears.
   void PutOffReadsUntil(Position position);
+  bool IsInArrears() const;
+  Task<> EndArrears();
   // Null unless the directory has some of the cluster that has this name now.
   const PeerEvidence* EvidenceOf(std::string_view peer) const;
   // As it last told this owner or an earlier one. Null if that is not known.
@@ -77,10 +79,9 @@ class OpenLog : public LogStore {
   class Served;
 
   Task<> BindSettings();
-  Task<> EndArrearsUnlessFed();
 
   const Position inherited_ = entries.last();
-  Position owed_ = 0;
+  Position owed_ = state().owed.value_or(0);
   Watermarks withdrawn_;
   Watermarks seed_reaches_;
   uint64_t watermarks_era_ = 0;

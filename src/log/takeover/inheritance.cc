@@ -23,6 +23,7 @@ Task<Recollection> Recall(const Searched& search, const StreamsWord& streams,
   // A peer may have forgotten what a log that is going back has already given up.
   if ((search.vouched && streams.vouched) || !ask_peers || found.state.rewind_to) co_return best;
   const Recollection peer = co_await ask_peers(found.state, found.end());
+  best.possible = peer.possible;
   co_return peer.committed > 0 && peer.committed >= best.committed ? peer : best;
 }
 
@@ -70,6 +71,13 @@ bool GoOnWithout(const LogContext& context, Inheritance& found) {
   return true;
 }
 
+// With the takeover's first commit, since no later owner will ask the source again.
+void NoteArrears(Inheritance& found, Position possible) {
+  DirectoryState& state = found.state;
+  if (possible <= found.end() || state.settings.level < FormatLevel::kSafeguards) return;
+  state.owed = std::max(state.owed.value_or(0), possible);
+}
+
 struct Look {
   Inheritance found;
   StreamsWord streams;
@@ -88,6 +96,7 @@ Task<Look> LookFurther(LogContext& context, Intent intent, const AskPeers& ask_p
   if (!is_own) co_await CollectLanded(context, intent, search.found);
   context.steps.Note("streams");
   look.found = std::move(search.found);
+  NoteArrears(look.found, look.known.possible);
   if (IsLandingStream(context.claim.log())) {
     Mishaps& mishaps = look.found.state.mishaps;
     mishaps = mishaps.With(UnpackMeta<Pointer>(context.claim.pointer()).mishaps);
