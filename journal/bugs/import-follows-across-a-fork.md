@@ -8,8 +8,9 @@
 
 **Fix** The import compares the source's era after each poll, and scans again if that has changed. This also covers keys that it copied from entries which no poll had read, and sources that run 0.4.0.
 For other readers, `HARBOR.LOG` takes `AFTER token`, which names the term of the last entry read. `harbor log read` already did the like.
+From level 3 a log also stores which positions it dropped, the last eight times that it went back. A connection with no token gets one error if it starts behind one of them. A model that reviewed our argument against any such fix suggested this.
 
-**Test** `test_an_import_notices_that_its_source_has_dropped_a_write`, which fails on 0.4.0, and `LogPageTest.ATokenStopsAReaderAtAForkOnAnyConnection`.
+**Test** `test_a_connection_does_not_page_on_from_an_entry_that_was_dropped`, `test_an_import_notices_that_its_source_has_dropped_a_write`, which fails on 0.4.0, and `LogPageTest.ATokenStopsAReaderAtAForkOnAnyConnection`.
 
 **What the fix broke** A model showed that a token made a lagging standby say that its log had gone back. It now gives an empty page.
 
@@ -17,6 +18,7 @@ For other readers, `HARBOR.LOG` takes `AFTER token`, which names the term of the
 
 ## What is left
 
-**No fix exists for a request without a token.** Reader X read position p before it was dropped, and reader Y read the new entry at p. Both reconnect from one host and ask for p + 1, in the same bytes.
+**No fix exists for a request without a token, at a site that does not know of the dropped entries.** A promoted standby never had them, and a log that accepts a loss cannot tell how many there were.
+Reader X read position p before it was dropped, and reader Y read the new entry at p. That can be any position since the fork. Both reconnect from one host and ask for p + 1, in the same bytes.
 The manual of 0.4.0 promises Y its page, so X gets it too. A token in every reply would not help a program that does not send it back.
 `OpenBug.AReaderOfTheLogThatReconnectsWithNoTokenGoesOnAcrossAFork` is expected to fail.

@@ -130,7 +130,20 @@ def test_a_connection_does_not_page_on_from_an_entry_that_was_dropped(start_pair
         pair.wait_mirrored("dr", "primary")
         for page in ((last + 1, 1), (last + 1, 1), (last, 1, 1), (middle + 1, 1)):
             assert "has gone back" in wait_until(lambda: refusal_once_owner(page))
-    assert len(old.call("HARBOR.LOG", 0, last, 1) + old.call("HARBOR.LOG", 0, last + 1, 1)) == 2
+
+    def refusals_of_a_new_connection():
+        for node in pair.processes("primary", "node"):
+            with Connection(node["client"]) as connection, suppress(ReplyError):
+                refusals = [""]
+                try:
+                    connection.call("HARBOR.LOG", 0, last + 1, 1)
+                except ReplyError as refusal:
+                    refusals = [str(refusal)]
+                pages = [connection.call("HARBOR.LOG", 0, first, 1) for first in (last, last + 1)]
+                assert list(map(len, pages)) == [1, 1]
+                return [text for text in refusals if not text.startswith(("MOVED", "CLUSTERDOWN"))]
+
+    assert "may have had another entry" in wait_until(refusals_of_a_new_connection)[0]
 
 
 def test_a_deposed_primary_shows_neither_its_log_nor_its_position(start_pair):

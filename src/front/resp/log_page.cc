@@ -196,6 +196,12 @@ Task<> ReplyLogPage(std::shared_ptr<ServedLog> log, LogPage page, ListedTerms& l
                  : listed.MayDiffer(previous, term)) {
     Reject("ERR the log has gone back, and no longer has the entry that was read at {}", previous);
   }
+  if (!page.after && !listed.At(previous) && log->HasDropped(previous) && listed.Warn()) {
+    Reject(
+        "ERR the log has gone back, and may have had another entry at {}; check yours, and ask "
+        "again",
+        previous);
+  }
   std::vector<std::shared_ptr<const Run>> runs;
   size_t bytes = 0;
   // One read ends with its extent.

@@ -26,6 +26,8 @@ class ListedTerms {
   std::optional<TermId> At(Position position) const;
   // Whether what it was last given there may be of a term other than `term`.
   bool MayDiffer(Position position, TermId term) const;
+  // Yields true only the first time.
+  bool Warn() { return !std::exchange(is_warned_, true); }
 
  private:
   using Ranges = std::map<Position, std::optional<TermId>>;
@@ -40,6 +42,7 @@ class ListedTerms {
   Ranges from_;
   // One span for each term, around all such ranges. No client can add terms.
   std::map<TermId, Span> blurred_;
+  bool is_warned_ = false;
 };
 
 // Throws a Rejection if the first entry, or with `skip` the first effect, does not fit, or if the

@@ -37,6 +37,7 @@ TEST_F(OpenBug, ACommandThatIsSentAgainTakesEffectTwice) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, ":1"), ":2");
 }
 
+// This copy has dropped nothing, as at the site that was promoted.
 TEST_F(OpenBug, AReaderOfTheLogThatReconnectsWithNoTokenGoesOnAcrossAFork) {
   Caller& reader = Connect();
   reader.Ask("INCR b;INCR b");

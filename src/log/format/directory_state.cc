@@ -233,6 +233,20 @@ void DirectoryState::Recount() {
   }
 }
 
+void DirectoryState::NoteDropped(Position first, Position last) {
+  constexpr size_t kMostRemembered = 8;
+  if (first > last || settings.level < FormatLevel::kSafeguards) return;
+  if (!dropped) dropped.emplace();
+  if (dropped->size() == kMostRemembered) dropped->pop_front();
+  dropped->emplace_back(first, last);
+}
+
+bool DirectoryState::HasDropped(Position position) const {
+  return dropped && std::ranges::any_of(*dropped, [position](const auto& span) {
+           return span.first <= position && position <= span.second;
+         });
+}
+
 void DirectoryState::Empty() {
   DirectoryState emptied{.settings = settings, .past = {.pins = std::move(past.pins)}};
   for (auto& [pin_name, pin] : emptied.past.pins) {
@@ -243,6 +257,7 @@ void DirectoryState::Empty() {
       }
     }
   }
+  emptied.dropped = dropped;
   emptied.Recount();
   *this = std::move(emptied);
 }

@@ -53,6 +53,9 @@ struct DirectoryState {
   Added<std::vector<CopyId>> damaged;  // Keeps the invariant of storage/repair/damage_notes.h.
   // A standby may have confirmed so much before its disks forgot. See mirror/recollection.h.
   Added<Position> owed;
+  // The first and last positions that it dropped, the last few times that it went back. No reader
+  // goes on from one of them unwarned.
+  Added<std::deque<std::pair<Position, Position>>> dropped;
 
   // These follow from the rest, and are not stored.
   uint64_t log_bytes = 0;  // Of the segments.
@@ -69,7 +72,9 @@ struct DirectoryState {
   Extent PopSegment();
   // Drops the checkpoints that are past `last`, and takes the files of the newest one left.
   void RestoreCheckpoint(Position last);
-  // Leaves only the settings, and the files of the pins.
+  void NoteDropped(Position first, Position last);
+  bool HasDropped(Position position) const;
+  // Leaves only the settings, what was dropped, and the files of the pins.
   void Empty();
   // Sets the fields that are not stored.
   void Recount();
@@ -85,7 +90,7 @@ struct DirectoryState {
                 rewind_to, widening, committed, grant, ancestors, trimmed_for, accepted_end,
                 sole_source, scrubbed_through_ms, retired, retired, retired, retired, retired,
                 retired, retired, roll_call, leads, suspects, past, mishaps, fork, peer_evidence,
-                catch_up, damaged, owed);
+                catch_up, damaged, owed, dropped);
 };
 
 // Whether a log with this directory, ending at `last`, has all of its seed.

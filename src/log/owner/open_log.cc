@@ -79,6 +79,11 @@ class OpenLog::Served final : public ServedLog {
     return position <= committed() ? open_log_->state().history.IdAt(position) : TermId{};
   }
 
+  bool HasDropped(Position position) const override {
+    if (closed()) Fail(Fault::kNotOwner, "the log has moved to another node");
+    return open_log_->state().HasDropped(position);
+  }
+
   LogTime DatesAt(Position position, WallMs time_ms) const override {
     if (closed()) Fail(Fault::kNotOwner, "the log has moved to another node");
     return open_log_->state().history.DatesAt(position, time_ms);

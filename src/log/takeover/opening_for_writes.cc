@@ -75,6 +75,7 @@ Task<Tail> TakeTail(LogContext& context, Inheritance& found) {
   const bool goes_back = state.rewind_to.has_value();
   std::vector<Chunk> tail;
   if (goes_back) {
+    state.NoteDropped(*state.rewind_to + 1, std::max(last, state.committed));
     tail = co_await Rewind(context, state, *state.rewind_to);
   } else if (!found.last_stripes.empty()) {
     tail = CutTail(state, found.last_stripes, last);
