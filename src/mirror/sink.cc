@@ -24,6 +24,8 @@ constexpr Duration kSlowestPace = 15ms;
 constexpr Duration kLongestProbeWait = 1s;
 constexpr Duration kLongestWaitForRows = 1s;
 constexpr Duration kRestWithoutRows = 10s;
+// No client waits for a receipt of a log that lags so much.
+constexpr Duration kFarBehind = 30s;
 
 Task<size_t> CountByRows(Applier& applier, RunPtr run) {
   auto rows = co_await applier.SnapshotFrom(run->first - 1, Now() + kLongestWaitForRows);
@@ -99,9 +101,13 @@ Task<SinkState> Sink::Describe(Probe probe) {
 // Only a takeover accepts a loss, so a goal that this owner has taken is from after that.
 bool Sink::WantsGoal() const { return !has_taken_goal_ && IsRefilling(open_log_); }
 
+bool Sink::MustAwaitOtherLogs() const {
+  return source_lag_ >= kFarBehind && open_log_.trimmer.MustAwaitOtherLogs();
+}
+
 bool Sink::LacksRoomAfter(Position last) const {
   const Cluster& cluster = open_log_.context.cluster;
-  if (open_log_.context.MustDeletesWait()) return true;
+  if (open_log_.context.MustDeletesWait() || MustAwaitOtherLogs()) return true;
   const bool needs_room = unfit_after_ == last || Now() < rows_missed_until_;
   return needs_room ? !HasRoom(cluster) : !HasRoomForDeletes(cluster);
 }
@@ -222,6 +228,7 @@ Task<Committer::Part> Sink::Admit(Batch batch, uint64_t number) {
   sources_.NoteShipment(batch.route.from);
   if (batch.time) HearSource(open_log_, *batch.time);
   if (batch.chunk.last <= end) co_return Committer::Part{};
+  if (MustAwaitOtherLogs()) throw DisksAreFull();
 
   RunPtr run;
   if (batch.chunk.bytes.size() <= kInlineBytes) {

@@ -50,6 +50,7 @@ class Sink {
   Task<> SettleEnd();
   bool WantsGoal() const;
   bool LacksRoomAfter(Position last) const;
+  bool MustAwaitOtherLogs() const;
   void NoteLag(int64_t lag_ms);
   Task<> Run();
   Task<> TakeFirst();

@@ -18,6 +18,9 @@ constexpr Duration kPeerWait = 3s;
 constexpr Duration kLongestRest = 10min;
 // The time through which all logs are complete is published at least every 10 s.
 constexpr Duration kStuckCut = 15s;
+// The same time is published twice in this, and lags by less.
+constexpr Duration kLongLead = 25s;
+constexpr Duration kRestAfterVainWait = 10min;
 // A live source sends a heartbeat, or tries again, well within this.
 constexpr Duration kSilentSource = 5s;
 
@@ -73,6 +76,25 @@ Trimmer::Keep Trimmer::WhatToKeep() {
   const GiveWay step = WhatGivesWay(facts);
   if (step >= GiveWay::kWayBack) return Keep::kForPeers;
   return step >= GiveWay::kAllThatIsSpare ? Keep::kForPromotion : Keep::kForRetention;
+}
+
+bool Trimmer::MustAwaitOtherLogs() {
+  const View& view = context_.cluster.view();
+  const WallMs end_ms =
+      entries_.end().time_ms - directory_.state().history.TimesAt(entries_.last()).lead_ms;
+  const bool leads = view.complete_ms != 0 && 1ms * (end_ms - view.complete_ms) > kLongLead;
+  if (!leads || Now() < may_wait_at_ || !MustGiveWay(view, GiveWay::kOldestHistory) ||
+      !history_.IsSpent()) {
+    wait_.reset();
+    return false;
+  }
+  if (wait_ && Now() < wait_->since + kLongLead) return true;
+  if (wait_ && 1ms * (view.complete_ms - wait_->complete_ms) <= Now() - wait_->since) {
+    may_wait_at_ = Now() + kRestAfterVainWait;
+    return false;
+  }
+  wait_ = Wait{Now(), view.complete_ms};
+  return true;
 }
 
 Task<> Trimmer::Tidy() {

@@ -30,11 +30,20 @@ class Trimmer {
   Mutex& turn() { return turn_; }
   // A source has offered entries, whether or not they fit.
   void NoteBatch() { batch_offered_at_ = Now(); }
+  // Whether a standby's log that is catching up should let slower ones go first. It can trim
+  // nothing beyond them, so it would fill the disks, and then have to give up its way back.
+  // Invariant: it waits for them only while they gain on their source.
+  bool MustAwaitOtherLogs();
   const HistoryKeeper& history() const { return history_; }
 
  private:
   // What a trim leaves. Each keeps all that the one before it does.
   enum class Keep : uint8_t { kForPeers, kForPromotion, kForRetention };
+
+  struct Wait {
+    Instant since;
+    WallMs complete_ms;  // At that time.
+  };
 
   Task<> Run();
   Task<> Tidy();
@@ -66,6 +75,8 @@ class Trimmer {
   Instant batch_offered_at_ = Instant::min();
   WallMs complete_ms_ = 0;  // As last seen in the view.
   Instant cut_moved_at_ = Now();
+  std::optional<Wait> wait_;  // For the other logs.
+  Instant may_wait_at_ = Instant::min();
   Scope scope_;
 };
 

@@ -80,8 +80,8 @@ class ReplaceShortString final : public Job {
   }
 };
 
-Task<Position> Submit(Node& owner, std::shared_ptr<Job> job) {
-  co_return co_await owner.Find(Scenario::kLog)->Submit(std::move(job)).Get();
+Task<Position> Submit(Node& owner, std::shared_ptr<Job> job, LogId log = Scenario::kLog) {
+  co_return co_await owner.Find(log)->Submit(std::move(job)).Get();
 }
 
 template <typename Kind = TouchLongKey>
@@ -193,6 +193,84 @@ TEST(FullStandby, KeepsWhatAConsistentPromotionNeedsWhileNoSourceWaits) {
 TEST(OpenBug, AFullStandbyTrimsWhatAConsistentPromotionNeedsForASourceThatWaits) {
   const Result<> promoted = PromoteConsistentlyAfterFullDisks(/*source_waits=*/true);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(promoted.ok()) << promoted.error().what(), "trimmed past");
+}
+
+class OverwriteWithNoise final : public Job {
+ public:
+  explicit OverwriteWithNoise(int seed) : seed_(seed) {}
+
+  void Run(Transaction& transaction) override {
+    Bytes value(40 * kKiB, 'v');
+    std::ranges::generate(value, std::mt19937(seed_));
+    transaction.SetString("a", value, 0);
+    transaction.EndEntry();
+  }
+
+ private:
+  const int seed_;
+};
+
+// Two logs have ten minutes to catch up on, and the disks hold neither's backlog.
+class UnevenCatchUp : public testing::Test {
+ protected:
+  static Plan TwoLogs() {
+    Plan plan = MakePlan();
+    plan.logs = 2;
+    plan.sites[1].ships_to.clear();
+    plan.options.open_log.landing = false;
+    return plan;
+  }
+
+  UnevenCatchUp() {
+    AwaitMirrored(scenario_, scenario_.primary());
+    scenario_.world().fabric().Cut("primary", "dr");
+    for (int write = 0; write < 1200; ++write) {
+      const auto log = static_cast<LogId>(write % 2);
+      Node& owner = *scenario_.primary().Owner(log);
+      const auto job = std::make_shared<OverwriteWithNoise>(write);
+      *scenario_.Attempt(owner.machine.Call(Submit(owner, job, log)));
+      scenario_.RunFor(500ms);
+    }
+    last_ = scenario_.Status(scenario_.primary()).last;
+    for (Node& node : scenario_.dr().nodes()) {
+      node.machine.drive().capacity = node.machine.drive().UsedBytes() + 11 * kMiB;
+    }
+  }
+
+  void HealWithLog1LateBy(Duration delay) {
+    const Duration until = scenario_.world().elapsed() + delay;
+    scenario_.intercept = [this, until](const Scenario::Message& message) {
+      const bool is_late = message.method == Batch::kMethod && !message.reply &&
+                           Unpack<Batch>(message.request).route.log == LogId{1};
+      const Duration left = std::max<Duration>(until - scenario_.world().elapsed(), 0s);
+      return Scenario::Fate{.delay = is_late ? left : 0s};
+    };
+    scenario_.world().fabric().between_sites.bytes_per_second = 200 * kKiB;
+    scenario_.world().fabric().Heal();
+  }
+
+  Scenario scenario_{TwoLogs()};
+  Position last_ = 0;
+};
+
+TEST_F(UnevenCatchUp, KeepsWhatAConsistentPromotionNeeds) {
+  Site& dr = scenario_.dr();
+  HealWithLog1LateBy(80s);
+  for (int seconds = 0; scenario_.Status(dr).first < last_ / 4; ++seconds) {
+    ASSERT_LT(seconds, 300);
+    scenario_.RunFor(1s);
+  }
+  scenario_.world().fabric().Cut("primary", "dr");
+  AddSpace(dr);
+  scenario_.RunFor(10s);
+  Operator user(scenario_);
+  const Result<> promoted = scenario_.Attempt(user.Promote(dr, true));
+  EXPECT_TRUE(promoted.ok()) << promoted.error().what();
+}
+
+TEST_F(UnevenCatchUp, IsNotHeldUpByALogThatIsStuck) {
+  HealWithLog1LateBy(1h);
+  EXPECT_TRUE(scenario_.RunUntil([&] { return scenario_.Watermark() >= last_; }, 240s));
 }
 
 // A replay of the log would bring every deleted value too, and fill the disks again.
