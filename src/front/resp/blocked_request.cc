@@ -5,7 +5,7 @@ namespace {
 
 // A log takes new settings a little after its node has heard of them.
 constexpr Duration kLookInterval = 500ms;
-// An owner that is cut off hears of no heir. Only a try, which must prove ownership, shows that.
+// An owner that is cut off hears of no heir. Only a proof of ownership, as in a try, shows that.
 constexpr Duration kLongestSleep = 5s;
 
 }  // namespace
@@ -50,10 +50,21 @@ Task<> BlockedRequest::WatchLogAndTime() {
   while (Now() < deadline_) {
     const bool has_left = served_->closed() || node_.router.Find(log_) != served_;
     const bool has_changed = std::exchange(versions_, SettingsVersions()) != SettingsVersions();
-    if (has_left || has_changed || Now() >= slept_at_ + kLongestSleep) Wake();
+    const bool is_due = Now() >= slept_at_ + kLongestSleep;
+    if (has_left || has_changed || (is_due && !(waiter_ && waiter_->MayOvertake()))) {
+      Wake();
+    } else if (is_due && proving_.size() == 0) {
+      proving_.Spawn(WakeUnlessOwned());
+    }
     co_await node_.router.changed().Wait(std::min(deadline_, Now() + kLookInterval));
   }
   Wake();
+}
+
+Task<> BlockedRequest::WakeUnlessOwned() {
+  slept_at_ = Now();
+  const std::shared_ptr<ServedLog> served = served_;
+  if (!(co_await Try(served->ConfirmLast())).ok()) Wake();
 }
 
 bool BlockedRequest::Wake() {

@@ -24,6 +24,7 @@ class BlockedRequest {
  private:
   std::pair<uint64_t, uint64_t> SettingsVersions() const;
   Task<> WatchLogAndTime();
+  Task<> WakeUnlessOwned();
   bool Wake();
 
   Node& node_;
@@ -37,6 +38,7 @@ class BlockedRequest {
   std::pair<uint64_t, uint64_t> versions_;
   bool asleep_ = false;
   bool woken_ = false;  // Since the last try was sent.
+  Scope proving_;
   Scope scope_;
 };
 

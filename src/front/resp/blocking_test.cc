@@ -31,6 +31,47 @@ TEST_F(BlockingTest, WaitersAreServedInOrderAndOnlyAsManyAreWokenAsThereAreEleme
   EXPECT_EQ(router.log(0).jobs, jobs + 3);
 }
 
+TEST_F(BlockingTest, AWaiterThatOnlyChecksItsOwnerTakesNothingAheadOfTheFirst) {
+  Caller& first = Blocked("BLPOP b 0");
+  world.RunFor(2s);
+  Caller& second = Blocked("BLPOP b 0");
+  world.RunFor(4s);
+  FakeLog& log = router.log(0);
+  log.manual = true;
+  caller.Send("RPUSH b x");
+  world.RunFor(2s);
+  while (!log.pending.empty()) {
+    log.RunNext();
+    world.RunFor(1ms);
+  }
+  EXPECT_EQ(first.Replies(), "*2 $1 b $1 x");
+  EXPECT_EQ(second.Replies(), "");
+}
+
+TEST_F(BlockingTest, ACommandWaitsForALimitedNumberOfKeys) {
+  std::vector<Bytes> words(20'000, "b");
+  words.front() = "BLPOP";
+  words.back() = "0";
+  caller.SendBytes(Encode(words));
+  EXPECT_THAT(caller.Replies(), HasSubstr("may wait for at most 16384 keys"));
+}
+
+TEST_F(BlockingTest, WaitersThatLeaveDoNotWakeAllTheOthersAgain) {
+  const Bytes keys[] = {"b"};
+  size_t wakes = 0;
+  std::list<KeyWaiters::Waiter> waiters;
+  for (int i = 0; i < 10; ++i) {
+    waiters.emplace_back(router.log(0).waiters(), KeyType::kList, keys, std::nullopt,
+                         [&] { return ++wakes > 0; });
+  }
+  caller.Ask("RPUSH b 1 2 3 4 5");
+  EXPECT_EQ(wakes, 5);
+  while (!waiters.empty()) {
+    waiters.pop_front();
+  }
+  EXPECT_EQ(wakes, 10);
+}
+
 TEST_F(BlockingTest, LaterRequestsWaitAndEarlierOnesDoNot) {
   Caller& waiter = Connect();
   EXPECT_EQ(waiter.Ask("SET {b}1 1;BZPOPMIN b 0;SET {b}2 2;SET a 3"), "+OK");

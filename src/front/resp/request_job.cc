@@ -14,6 +14,8 @@ constexpr size_t kFreeBytes = 16 * kKiB;
 // In the log's turn: under a second's work, and for what could run beside it, about one turn's.
 constexpr uint64_t kMostRowsOfWrite = 1 << 20;
 constexpr uint64_t kMostRowsOfRead = 1 << 14;
+// The loop joins the lines of all of them at once.
+constexpr size_t kMostAwaitedKeys = 1 << 14;
 // A client that has only stopped sending looks gone too, so shorter reads are always answered.
 constexpr Duration kLongRead = 5s;
 constexpr Duration kClientLookInterval = 100ms;
@@ -75,6 +77,10 @@ void RequestJob::Answer(const RequestList::Request& request, Transaction& transa
     } else {
       request.multi ? RunMulti(*request.multi, transaction, reply)
                     : RunCommand(*plan_.list, request, transaction, reply);
+      if (blocking_.wish && blocking_.wish->keys.size() > kMostAwaitedKeys) {
+        blocking_.wish.reset();
+        Fail(Fault::kInvalid, "a command may wait for at most {} keys", kMostAwaitedKeys);
+      }
       if (blocking_.wish) return undo();
       if (writes) EndEntry(transaction);
       answers_.writes += writes;

@@ -145,6 +145,7 @@ Task<> Fetcher::LookInCaches() {
     }
     Lot& lot = LotOf(next, group.lot->oldest);
     lot.rows.Merge(std::move(fetched->copy));
+    lot.Recount();
     StartReading();
   }
 }
@@ -171,7 +172,13 @@ Task<> Fetcher::ReadCold() {
 }
 
 Fetcher::Lot& Fetcher::LotOf(Group& group, Mark mark) {
-  if (!group.lot) lots_.emplace_back(group.lot = std::make_shared<Lot>(mark));
+  if (!group.lot) {
+    if (lots_.size() == lots_.capacity()) {
+      ForgetEndedLots();
+      lots_.reserve(2 * lots_.size());
+    }
+    lots_.emplace_back(group.lot = std::make_shared<Lot>(mark, held_bytes_));
+  }
   if (mark.position < group.lot->oldest.position) group.lot->oldest = mark;
   return *group.lot;
 }
@@ -200,7 +207,9 @@ Task<bool> Fetcher::FetchOnLoop(Group& group) {
     held->waiting.ready.job->Foresee(hints);
   }
   if (hints.size() > kMostLoopHints) co_return false;
-  co_return co_await group.lot->rows.FetchOnLoop(*snapshot, hints, may_have_hashes);
+  const bool is_done = co_await group.lot->rows.FetchOnLoop(*snapshot, hints, may_have_hashes);
+  group.lot->Recount();
+  co_return is_done;
 }
 
 // Adds to the group's lot.
@@ -233,29 +242,25 @@ Task<std::optional<Fetcher::Fetched>> Fetcher::Fetch(Group& group, Reach reach) 
   };
   Fetched fetched = co_await BlockingOnTables(std::move(fetch));
   lot.rows = std::move(fetched.rows);
+  lot.Recount();
   co_return fetched;
 }
 
 // False if no room will come of waiting: it is held by jobs that are behind a slow fetch.
 Task<bool> Fetcher::AwaitRoom() {
-  while (HeldBytes() > std::min(kMostHeldBytes, kNodeHeldBytes / context_.node->logs)) {
+  while (*held_bytes_ > std::min(kMostHeldBytes, kNodeHeldBytes / context_.node->logs)) {
     if (line_.empty()) co_return false;
     co_await Sleep(kRoomCheckInterval);
   }
   co_return true;
 }
 
-size_t Fetcher::HeldBytes() {
+void Fetcher::ForgetEndedLots() {
   std::erase_if(lots_, [](const auto& lot) { return lot.expired(); });
-  size_t bytes = 0;
-  for (const auto& lot : lots_) {
-    bytes += lot.lock()->rows.bytes();
-  }
-  return bytes;
 }
 
 Position Fetcher::OldestFetch() {
-  std::erase_if(lots_, [](const auto& lot) { return lot.expired(); });
+  ForgetEndedLots();
   Position oldest = entries_.last();
   for (const auto& lot : lots_) {
     const Mark mark = lot.lock()->oldest;

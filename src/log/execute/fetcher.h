@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <unordered_map>
 
@@ -38,9 +39,18 @@ class Fetcher {
     Position position = 0;
     uint64_t bytes_before = 0;  // Noted at once, since the log may let go of those entries.
   };
+  // It may end on any thread, and after the fetcher.
   struct Lot {
+    Lot(Mark mark, std::shared_ptr<std::atomic<size_t>> total) : oldest(mark), all_bytes(std::move(total)) {}
+    Lot(const Lot&) = delete;
+    ~Lot() { *all_bytes -= counted_bytes; }
+    // Call it after adding rows.
+    void Recount() { *all_bytes += rows.bytes() - std::exchange(counted_bytes, rows.bytes()); }
+
     Mark oldest;  // Also while `rows` is on another thread.
     Prefetched rows;
+    std::shared_ptr<std::atomic<size_t>> all_bytes;
+    size_t counted_bytes = 0;
   };
   // Jobs whose rows are fetched together.
   struct Group {
@@ -76,7 +86,7 @@ class Fetcher {
   Task<bool> FetchOnLoop(Group& group);
   Task<std::optional<Fetched>> Fetch(Group& group, Prefetched::Reach reach);
   Task<bool> AwaitRoom();
-  size_t HeldBytes();
+  void ForgetEndedLots();
   void Release(Held& held, const std::shared_ptr<Lot>& lot);
 
   LogContext& context_;
@@ -88,6 +98,7 @@ class Fetcher {
   Line arrived_;
   Line cold_;
   std::vector<std::weak_ptr<Lot>> lots_;
+  const std::shared_ptr<std::atomic<size_t>> held_bytes_ = std::make_shared<std::atomic<size_t>>();
   Scope looking_;
   Scope reading_;
   Scope warming_;

@@ -1,5 +1,7 @@
 #include "log/state/key_waiters.h"
 
+#include <algorithm>
+
 namespace harbor {
 
 KeyWaiters::Waiter::Waiter(std::shared_ptr<KeyWaiters> table, KeyType type,
@@ -8,9 +10,10 @@ KeyWaiters::Waiter::Waiter(std::shared_ptr<KeyWaiters> table, KeyType type,
     : table_(std::move(table)), type_(type), group_(std::move(group)), wake_(std::move(wake)) {
   for (const Bytes& key : keys) {
     auto& line = *table_->lines_.try_emplace(key).first;
-    std::list<Waiter*>& waiters = line.second.waiters;
-    if (!waiters.empty() && waiters.back() == this) continue;  // It named the key twice.
-    places_.push_back({&line, waiters.insert(waiters.end(), this)});
+    std::list<InLine>& waiters = line.second.waiters;
+    if (!waiters.empty() && waiters.back().waiter == this) continue;  // It named the key twice.
+    places_.push_back({&line, waiters.insert(waiters.end(), InLine{this})});
+    if (line.second.next == waiters.end()) --line.second.next;
     line.second.stream_waiters += type == KeyType::kStream;
   }
 }
@@ -19,6 +22,8 @@ KeyWaiters::Waiter::Waiter(std::shared_ptr<KeyWaiters> table, KeyType type,
 KeyWaiters::Waiter::~Waiter() {
   for (const auto& [entry, own] : places_) {
     auto& [key, line] = *entry;
+    line.woken -= own->woken_in == line.round;
+    if (line.next == own) ++line.next;
     line.waiters.erase(own);
     line.stream_waiters -= type_ == KeyType::kStream;
     if (group_) line.WakeOneOf(*group_);
@@ -26,24 +31,31 @@ KeyWaiters::Waiter::~Waiter() {
   }
 }
 
-void KeyWaiters::Line::WakeFirst() const {
-  uint64_t left = type == KeyType::kStream ? 0 : size;
-  for (auto waiter = waiters.begin(); left > 0 && waiter != waiters.end(); ++waiter) {
-    if ((*waiter)->type_ != type) continue;
-    (*waiter)->wake_();
-    --left;
+bool KeyWaiters::Waiter::MayOvertake() const {
+  return type_ != KeyType::kStream && std::ranges::any_of(places_, [](const Place& place) {
+    return place.own != place.line->second.waiters.begin();
+  });
+}
+
+void KeyWaiters::Line::WakeFirst() {
+  if (type == KeyType::kStream) return;
+  for (; woken < size && next != waiters.end(); ++next) {
+    if (next->waiter->type_ != type) continue;
+    next->waiter->wake_();
+    next->woken_in = round;
+    ++woken;
   }
 }
 
 void KeyWaiters::Line::WakeOneOf(const Bytes& group) const {
-  for (const Waiter* waiter : waiters) {
+  for (const auto& [waiter, woken_in] : waiters) {
     if (waiter->group_ == group && waiter->wake_()) return;
   }
 }
 
 void KeyWaiters::Line::WakeReaders() const {
   std::unordered_map<BytesView, uint64_t> woken_of;
-  for (const Waiter* waiter : waiters) {
+  for (const auto& [waiter, woken_in] : waiters) {
     if (waiter->type_ != KeyType::kStream) continue;
     if (!waiter->group_ || lost_group) {
       waiter->wake_();
@@ -87,6 +99,9 @@ void KeyWaiters::Note(const Run& run) {
   });
   for (Line* line : changed) {
     line->changed = false;
+    ++line->round;
+    line->woken = 0;
+    line->next = line->waiters.begin();
     line->WakeFirst();
     if (line->stream_waiters > 0) line->WakeReaders();
     line->new_messages = 0;

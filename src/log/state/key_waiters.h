@@ -17,6 +17,7 @@ namespace harbor {
 // is only a hint to try again.
 class KeyWaiters {
   struct Line;
+  struct InLine;
   using Lines = std::unordered_map<Bytes, Line, BytesHash, std::equal_to<>>;
 
  public:
@@ -30,12 +31,15 @@ class KeyWaiters {
     Waiter(const Waiter&) = delete;
     Waiter& operator=(const Waiter&) = delete;
 
+    // Whether a try of it could take an element that an earlier waiter is due.
+    bool MayOvertake() const;
+
    private:
     friend KeyWaiters;
 
     struct Place {
       std::pair<const Bytes, Line>* line;
-      std::list<Waiter*>::iterator own;
+      std::list<InLine>::iterator own;
     };
 
     const std::shared_ptr<KeyWaiters> table_;
@@ -50,8 +54,17 @@ class KeyWaiters {
   void Note(const Run& run);
 
  private:
+  struct InLine {
+    Waiter* waiter;
+    uint64_t woken_in = 0;  // The round.
+  };
+
   struct Line {
-    std::list<Waiter*> waiters;
+    std::list<InLine> waiters;
+    // A round lasts until the key changes again. WakeFirst goes on where it last stopped in it.
+    uint64_t round = 1;
+    uint64_t woken = 0;  // Of those that are still in line.
+    std::list<InLine>::iterator next = waiters.end();
     size_t stream_waiters = 0;
     // By the key's last header, if one has been noted since the line began.
     KeyType type = KeyType::kNone;
@@ -61,7 +74,7 @@ class KeyWaiters {
     uint64_t new_messages = 0;              // Likewise.
     bool lost_group = false;                // Likewise. All must hear that before it is made again.
 
-    void WakeFirst() const;
+    void WakeFirst();
     void WakeReaders() const;
     void WakeOneOf(const Bytes& group) const;
   };
