@@ -41,7 +41,8 @@ class Fetcher {
   };
   // It may end on any thread, and after the fetcher.
   struct Lot {
-    Lot(Mark mark, std::shared_ptr<std::atomic<size_t>> total) : oldest(mark), all_bytes(std::move(total)) {}
+    Lot(Mark mark, std::shared_ptr<std::atomic<size_t>> total)
+        : oldest(mark), all_bytes(std::move(total)) {}
     Lot(const Lot&) = delete;
     ~Lot() { *all_bytes -= counted_bytes; }
     // Call it after adding rows.

@@ -33,8 +33,8 @@ KeyWaiters::Waiter::~Waiter() {
 
 bool KeyWaiters::Waiter::MayOvertake() const {
   return type_ != KeyType::kStream && std::ranges::any_of(places_, [](const Place& place) {
-    return place.own != place.line->second.waiters.begin();
-  });
+           return place.own != place.line->second.waiters.begin();
+         });
 }
 
 void KeyWaiters::Line::WakeFirst() {
