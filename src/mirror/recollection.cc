@@ -271,6 +271,8 @@ Task<Recalled> AnswerRecall(OpenLog& open_log, Recall request, bool has_other_so
       Testify(open_log.state(), open_log.entries.last(), request,
               {open_log.LastConfirmedBy(request.name), open_log.MayHaveConfirmed(request.name)});
   answer.has_other_source |= has_other_source;
+  // The asker would wait in vain for entries that are withheld.
+  if (request.last >= open_log.context.unsure.SureThrough(answer.last)) answer.possible.reset();
   co_return answer;
 }
 
