@@ -7,13 +7,32 @@ import pytest
 from harness import wait_until
 
 
-@pytest.mark.parametrize("size", [3, 20])
+def node_id(node):
+    """The CRC32C of its name."""
+    crc = 0xFFFFFFFF
+    for byte in node["name"].encode():
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
+    return crc ^ 0xFFFFFFFF
+
+
+def addresses_told_last(site):
+    """A site tells of its first log's owner, and of the nodes with the next five ids."""
+    nodes = sorted(site.processes("node"), key=node_id)
+    first = [node["name"] for node in nodes].index(site.status()["logs"][0]["owner"])
+    return [f"--address={node['link']}" for node in (nodes[first:] + nodes[:first])[-6:]]
+
+
+@pytest.mark.parametrize("size", [3, 12])
 def test_a_standbys_nodes_at_other_addresses_get_nothing_until_they_are_named(
         init_site, ports, size):
     east, west = (
         init_site(name, "--role", role, "--code", "3x", "--nodes", nodes, "--logs", 1).start_all()
         for name, role, nodes in (("east", "primary", 3), ("west", "standby", size)))
-    east.run("peer", "add", "west")
+    east.run("certs", "trust", "west", west.dir / "west-tls/ca.crt")
+    west.run("certs", "trust", "east", east.dir / "east-tls/ca.crt")
+    east.run("peer", "add", "west", *addresses_told_last(west))
     wait_until(lambda: any("recorded the nodes of peer west" in log.read_text()
                            for log in east.dir.glob("east-*.log")))
 
