@@ -453,6 +453,10 @@ Report BuildReport(const Survey& survey) {
     report.peers[peer.name] = ReportPeer(survey, report, peer);
   }
   if (report.role == Role::kStandby) report.source = ReportSource(survey, report);
+  if (report.source && settings.awaited && settings.awaited->primary != settings.name) {
+    const AwaitedPeers::Entry* own = settings.awaited->Find(settings.name, settings.id);
+    report.source->is_set_aside = own == nullptr || !own->since;
+  }
 
   report.complete_through_ms = CompleteThrough(report.logs);
   report.entries_per_second = SumRate(survey, &Rates::entries);

@@ -58,6 +58,13 @@ TEST(RoleAdvice, PromisesNoPromotionThatWouldBeRefused) {
   reset() = {.id = LogId{3}, .epoch = Epoch{5}};
   expect("would wait");
   reset();
+  Settings& own = survey.view.settings;
+  own.awaited = AwaitedPeers{.primary = "another"};
+  expect("needs --force");
+  own.awaited->peers.push_back({own.name});
+  expect("needs --force");
+  own.awaited->peers.back().since = Ruling{};
+  expect("would serve at once");
   survey.etcd_answers = false;
   expect("not possible until etcd");
   reset();
