@@ -14,4 +14,5 @@
 
 **Cost** Until then, a few more small calls every 2 s.
 
-**Attacked** A model found two more cases. One was [a deposed primary](deposed-primary-needs-no-force.md). The other is open, and this fix caused it: if a primary goes back to 0.4.0 and then resumes a peer, that peer keeps the unstored pause, and wrongly needs `--force`.
+**Attacked** A model found two more cases. One was [a deposed primary](deposed-primary-needs-no-force.md). The other is open, and this fix caused it: if a primary goes back to 0.4.0 and then resumes a peer, that peer keeps the unstored pause, and wrongly needs `--force`. `OpenBugOfPauses.*` shows this.
+No answer of 0.4.0 tells of a pause, so the only sign would be that entries arrive. But they also do from a relay, or from a log that has yet to bind the pause. Ending a pause by that could lose confirmed writes to spare an operator `--force`, so we did not build it.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cli/operate/peers.h"
 #include "cli/operate/reigns.h"
 #include "core/runtime/promise.h"
 #include "mirror/admission.h"
@@ -25,6 +26,24 @@ Task<> AskForLivePrimary(Site& site, LivePrimary& live) {
   }
 }
 
+// A standby to which nobody ships may have missed a change of roles that is long over.
+Task<bool> LeaderKnowsOf(const Reign& later, const LogDescription& own, Network& link) {
+  const Settings& settings = own.settings;
+  Peer leader{settings.leader};
+  const AwaitedPeers word = settings.awaited.value_or(AwaitedPeers{});
+  for (const AwaitedPeers::Entry& entry : word.peers) {
+    if (entry.name == leader.name) leader.addresses = entry.addresses;
+  }
+  if (word.primary == leader.name) {
+    if (word.ruled.reign == later) co_return true;
+    leader.addresses = word.primary_addresses;
+  }
+  if (own.origin.name == leader.name) leader.addresses = own.origin.addresses;
+  if (!settings.TakesEntries() || leader.addresses.empty()) co_return false;
+  auto answer = co_await Try(ProbeOnce(link, leader, LogId{}, own));
+  co_return answer.ok() && (answer->followed == later || answer->followed.Supersedes(later));
+}
+
 }  // namespace
 
 Task<std::optional<Rival>> FindRival(Site& site) {
@@ -46,7 +65,7 @@ Task<> RequireNobodyDeposed(const LogDescription& own, Network& link, Location p
   const Reign ours = LatestReign({&own, 1});
   const Reign theirs = LatestKnown(sink.followed, sink.reign);
   const std::string& name = own.settings.name;
-  if (theirs.Supersedes(ours)) {
+  if (theirs.Supersedes(ours) && !co_await LeaderKnowsOf(theirs, own, link)) {
     Fail(
         Fault::kRefused,
         "nothing was changed, since {0} follows a later promotion than {1}, and the news would "

@@ -1,6 +1,7 @@
 // A site that can learn that it was not awaited is promoted only by force.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cli/operate/peers.h"
@@ -129,6 +130,34 @@ TEST_F(TwoStandbys, APeerAddThatBeganDuringAPauseDoesNotBringItBack) {
   EXPECT_TRUE(Awaits(primary.view().settings, "far"));
 }
 
+TEST_F(TwoStandbys, ADryRunTellsOfAPauseEvenBelowFullWidth) {
+  const Node* owner = &scenario.Owner(far);
+  size_t left = far.nodes().size();
+  for (Node& node : far.nodes()) {
+    if (&node == owner || left < far.plan().code.width()) continue;
+    node.machine.Crash();
+    --left;
+  }
+  scenario.RunFor(15s);
+  SetPaused(true);
+  EXPECT_THAT(Objection(far), HasSubstr("primary had paused it"));
+}
+
+TEST_F(TwoStandbys, OneThatMissedASwitchoverMayAddTheNewPrimary) {
+  user.Complete("peer remove", [&] { return user.RemovePeer(primary, "far"); });
+  user.Complete("switchover", [&] { return user.Switchover(primary, scenario.dr()); });
+  ASSERT_EQ(far.view().settings.leader, "primary");
+  EXPECT_TRUE(scenario.Attempt(user.AddPeer(far, far.PeerFor("dr"), /*force=*/false)).ok());
+}
+
+TEST_F(TwoStandbys, NeitherMayAddTheOtherOnceThatIsPromotedBehindThePrimarysBack) {
+  fabric.Cut("primary", "dr");
+  user.SetFarApart();
+  user.Complete("promote", [&] { return user.Promote(scenario.dr(), /*consistent=*/false); });
+  EXPECT_TRUE(FailedWith(scenario.Attempt(user.AddPeer(far, far.PeerFor("dr"), /*force=*/false)),
+                         Fault::kRefused, "the news would depose"));
+}
+
 class BehindARelay : public TwoStandbys {
  protected:
   BehindARelay() : TwoStandbys(Topology::kChain) {}
@@ -172,6 +201,16 @@ TEST_F(TwoStandbysBeforeFinalizing, AResumedOneNeedsNone) {
   SetPaused(false);
   scenario.RunFor(5s);
   EXPECT_EQ(Objection(scenario.site("far")), "");
+}
+
+using OpenBugOfPauses = TwoStandbysBeforeFinalizing;
+
+TEST_F(OpenBugOfPauses, OneOutlastsAResumptionByAPrimaryThatGivesNoWord) {
+  SetPaused(true);
+  Lose({SwapWord::kMethod});  // As if the primary had gone back to 0.4.0.
+  SetPaused(false);
+  AwaitMirrored(scenario, primary);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Objection(far), ""), "paused");
 }
 
 TEST_F(TwoStandbysBeforeFinalizing, OneThatWasRemovedUntoldFindsThatOut) {
