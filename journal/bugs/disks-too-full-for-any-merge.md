@@ -37,7 +37,7 @@ On full disks, an engine whose flush has taken a second applies the rest of its 
 
 **Cost** A full disk takes two more system calls for each write, and a third to cut the file. The file is three quarters of the reserve, where it was five eighths. An engine that cannot flush may pass its share of memory by its backlog and one ration of deletes.
 
-**Left** A merge must write before it frees, so with no room at all nothing can be freed. That still happens if `storage.disk_limit` is lowered to what is stored, or if a node stores too little to have the file.
+**Left** A merge must write before it frees, so with no room at all nothing can be freed. That still happens if `storage.disk_limit` is lowered to what is stored, or if a node stores too little to have the file. Letting merges pass the limit would break the limit's own promise, and the operator can raise it again.
 A program that retries without any pause can also take room between the cut and the write. Only an allocator of Harbor's own, inside one large file, would close that gap.
 
 **Test** `test_deletes_free_space_beside_a_program_that_keeps_taking_all_of_it`, `BallastTest.LendsItsRoomToOneMergeAfterAnotherBesideAProgramThatNeverStops` and `FullDisks.ShowAllThatIsCommittedThoughNoFlushFits`.

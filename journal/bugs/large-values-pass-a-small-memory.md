@@ -21,11 +21,11 @@ So small nodes were made to flush one large value at a time. These are the highe
 The largest values still passed the limit, so that was not kept. An idle node has about 40 MiB, and one value by itself adds 125.
 
 **Fix** A tighter gate cannot help where one value alone passes the limit. So below 1 GiB the limits on a client's request follow the memory, and `SizeLimits` has them all. A value may take a 128th, and an entry a 64th.
-The parser drops a request that is too large as it arrives. What commands, transactions and scripts make is checked each time that the entry doubles, and at its end. Deletes always pass, and a reply's last value may have any size.
+The parser drops a request that is too large as it arrives. What commands, transactions and scripts make is checked each time that the entry doubles, and at its end. Deletes always pass, and a reply's longest values do not count. At first only its last string was exempt, and a model found that a stored message with a long first field could not be read.
 The log and the sink keep the formats' limits, so stored data opens and a standby takes all that it is sent.
 
 **Left** A standby with less memory than its primary still passes it, as does a node that reads or merges larger values from before. Only streaming every stage would mend those.
-A crowd of 48 writers of the largest values peaked at 443 MiB of 512 and 236 of 256, but at 151 of 128 and 115 of 64.
+A crowd of 48 writers of the largest values peaked at 443 MiB of 512 and 236 of 256, but at 151 of 128 and 115 of 64. Values of 100 kB gave 140 and 120 there, so lower limits would not help. Each peak includes 39 MiB of the program's own files, which the system can drop.
 
 **Cost** A node with under 1 GiB refuses values that 0.4.0 took. The manual no longer says that no request fails for memory.
 

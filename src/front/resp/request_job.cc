@@ -65,6 +65,7 @@ void RequestJob::Answer(const RequestList::Request& request, Transaction& transa
   used_keys_.clear();
   if (plan_.keepers) tally_.emplace(*plan_.keepers);
   reply_start_ = answers_.text.size();
+  longest_value_ = 0;
   Reply reply(answers_.text, request.protocol, this);
   const auto undo = [&] {
     if (writes) transaction.AbandonEntry();
@@ -196,7 +197,10 @@ void RequestJob::Allow(size_t buffer_bytes) {
     Fail(Fault::kInvalid, "reply would exceed the limit of {} bytes; ask for less at a time",
          context_->max_reply_bytes);
   }
-  if (answers_.text.size() - reply_start_ > context_->sizes.reply) {
+  const size_t written = answers_.text.size() - reply_start_;
+  longest_value_ = std::max(longest_value_, buffer_bytes - answers_.text.size());
+  // XINFO shows two messages.
+  if (written - std::min(written, 2 * longest_value_) > context_->sizes.reply) {
     Fail(Fault::kInvalid,
          "reply would exceed the limit of {} bytes with this node's storage.memory; ask for less "
          "at a time",

@@ -117,6 +117,7 @@ class RequestJob final : public Job, private Reply::Bound {
   Answers answers_;
   std::vector<BytesView> args_;
   size_t reply_start_ = 0;
+  size_t longest_value_ = 0;  // Of the present reply.
   size_t borrowed_bytes_ = 0;
   Duration time_taken_{};
   std::chrono::steady_clock::time_point look_for_client_at_;

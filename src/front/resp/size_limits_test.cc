@@ -32,8 +32,17 @@ TEST_F(SizeLimitsTest, ALongerValueThatIsStoredCanBeReadAndDeleted) {
   options.sizes.reply = kKiB;
   Caller& caller = Connect();
   EXPECT_EQ(caller.Ask("SETRANGE b 9999 v"), ":10000");
-  EXPECT_THAT(caller.Ask("MGET b b"), HasSubstr("storage.memory"));
+  EXPECT_THAT(caller.Ask("MGET b b b b"), HasSubstr("storage.memory"));
   EXPECT_THAT(caller.Ask("GETDEL b"), HasSubstr("$10000"));
+}
+
+TEST_F(SizeLimitsTest, ALongerMessageThatIsStoredCountsAsOneValue) {
+  options.sizes.reply = kKiB;
+  Caller& caller = Connect();
+  const Bytes part(2 * kKiB, 'v');
+  caller.SendBytes(Encode({"XADD", "b", "1-1", part, part, part, part, "last", "field"}));
+  EXPECT_THAT(caller.Ask("XRANGE b - +"), EndsWith("field"));
+  EXPECT_THAT(caller.Ask("XINFO STREAM b"), EndsWith("field"));
 }
 
 TEST(SizeLimits, LetDeletesOfAnySizePass) {

@@ -81,6 +81,12 @@ void ReplyMessage(Reply& reply, MessageId id, std::optional<BytesView> message) 
   reply.Bulk(id.Text());
   if (!message) return reply.NilArray();
   const std::vector<BytesView> words = DecodeMessage(*message);
+  // So that it counts as one value. Each word is framed by at least six bytes.
+  size_t bytes = 0;
+  for (const BytesView word : words) {
+    bytes += word.size() + 6;
+  }
+  reply.Reserve(bytes);
   reply.Array(words.size());
   for (const BytesView word : words) {
     reply.Bulk(word);
