@@ -20,7 +20,8 @@ struct SizeLimits {
   size_t entry = kMaxEntryBytes;
   // Of a command or transaction as it arrives, with the framing of many small arguments.
   size_t request = kMaxEntryBytes + 8 * kMiB;
-  // Of a script's memory, and of a reply besides its longest values, so all stored ones can be read.
+  // Of a script's memory, and of a reply besides its longest values, so all stored ones can be
+  // read.
   size_t reply = SIZE_MAX;
 };
 
