@@ -48,6 +48,21 @@ def test_a_promoted_filtered_peer_can_rejoin(sites):
     assert audit.client().pipeline(reads) == [None, b"30", b"40", None]
 
 
+def test_a_receivers_backup_goes_on_after_its_rejoin(sites, init_site, tmp_path):
+    east, audit = sites
+    east.run("peer", "add", "audit", "--prefix", "pay:")
+    promote_and_meet(east, audit)
+    audit.client().call("SET", "pay:1", "drill")
+    audit.run("backup", "run", "--to", tmp_path / "backup")
+    audit.run("rejoin", "--from", "east", "--export", audit.dir / "drill.jsonl")
+    east.client().call("SET", "pay:1", "20")
+    east.wait_mirrored("audit")
+    audit.run("backup", "run", "--to", tmp_path / "backup")
+    new = init_site("new", "--role", "standby", "--code", "3x", "--nodes", 3, "--logs", 1)
+    new.start_all().run("backup", "restore", "--from", tmp_path / "backup")
+    assert new.client().call("GET", "pay:1") == b"20"
+
+
 @pytest.mark.parametrize("verb", ["rejoin", "peer add"])
 def test_a_filtered_copy_that_is_connected_anew_only_receives(sites, verb):
     east, audit = sites

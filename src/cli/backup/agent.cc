@@ -31,7 +31,10 @@ class Agent {
         writer_(store, {site.name(), site.settings().founder(), site.settings().logs}, logs_),
         copier_(site, writer_, hold, options.bytes_per_second, progress) {}
 
-  Task<> Open() { return writer_.SaveAndLook(); }
+  Task<> Open() {
+    co_await writer_.SaveAndLook();
+    co_await EndRenouncedChains();
+  }
   Task<> RunOnce() { return FirstOf(CopyAll(), KeepSaving()); }
   Task<> Follow() { return FirstOf(KeepCopyingBases(), KeepCopyingEntries(), KeepSaving()); }
 
@@ -109,6 +112,20 @@ class Agent {
     // Calls that have no patience never look for a log's new owner.
     if (Result<> read = co_await Try(site_.Refresh()); read.Is(Fault::kRefused)) *read;
     co_return *failed;
+  }
+
+  // A receiver that rejoins gives its reign up for an earlier one.
+  Task<> EndRenouncedChains() {
+    std::set<uint64_t> stamps;
+    for (const auto& [log, chains] : writer_.chains()) {
+      for (const auto& [began, chain] : chains) {
+        if (site_.settings().HasRenounced(chain.reign)) stamps.insert(chain.reign.stamp);
+      }
+    }
+    for (const uint64_t stamp : stamps) {
+      co_await StoreRenunciation(writer_.store(), stamp);
+    }
+    if (!stamps.empty()) co_await writer_.SaveAndLook();
   }
 
   Task<Result<>> CopyEntries() {
@@ -189,6 +206,7 @@ class Agent {
         co_await writer_.SaveAndLook();
         look_at = Now() + 20 * (Now() - began);  // A large backup takes long to list.
       }
+      co_await EndRenouncedChains();
       if (!NeedingBases().empty()) {
         Result<> bases = Done{};
         co_await CopyBases(bases);

@@ -45,7 +45,7 @@ const Chain* Foremost(const std::map<RoundId, Chain>& chains) {
 
 std::optional<BackedUp> SoFar(const std::map<RoundId, Chain>& chains) {
   const Chain* chain = Foremost(chains);
-  if (chain == nullptr) return std::nullopt;
+  if (chain == nullptr || chain->reign.era == 0) return std::nullopt;  // See Demote.
   return BackedUp{chain->base.filter, chain->reign};
 }
 

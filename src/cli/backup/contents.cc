@@ -161,6 +161,16 @@ void MergeChains(Chains& into, const Chains& from, LogRange only) {
   }
 }
 
+void Demote(Chains& chains, const std::set<uint64_t>& renounced) {
+  for (auto& own : std::views::values(chains)) {
+    for (Chain& chain : std::views::values(own)) {
+      if (!renounced.contains(chain.reign.stamp)) continue;
+      chain.reign = {chain.reign.founder};
+      chain.stage = Chain::Stage::kEnded;
+    }
+  }
+}
+
 void DropPruned(Chains& chains, const Horizons& horizons) {
   for (auto& [log, own] : chains) {
     if (horizons.contains(log)) own.erase(own.begin(), own.lower_bound({horizons.at(log)}));
@@ -193,6 +203,7 @@ Task<BackupManifest> ReadManifestOf(ObjectStore& store, const BackupContents& co
   if (contents.source && !contents.source->IsSameHistory(manifest.source)) {
     FailAsDamaged(ManifestName(round), "is of another cluster's data than the later manifests");
   }
+  Demote(manifest.chains, contents.renounced);
   co_return manifest;
 }
 
@@ -220,7 +231,8 @@ Task<BackupContents> ReadContents(ObjectStore& store) {
   BackupIndex index = co_await ReadIndex(store);
   BackupContents contents{.widenings = std::move(index.widenings),
                           .checked = std::move(index.checked),
-                          .broken = std::move(index.broken)};
+                          .broken = std::move(index.broken),
+                          .renounced = std::move(index.renounced)};
   for (const RoundId& round : std::views::keys(index.sealed)) {
     contents.rounds.insert(round);
   }

@@ -13,8 +13,9 @@ struct BackupContents {
   std::set<RoundId> rounds;           // All that have a manifest or a seal, unless pruned.
   Widenings widenings;
   CheckedReigns checked;
-  std::set<ChainId> broken;     // As in the index.
-  bool has_one_witness = true;  // The chains are as one agent of all logs saw them.
+  std::set<ChainId> broken;      // As in the index.
+  std::set<uint64_t> renounced;  // Likewise.
+  bool has_one_witness = true;   // The chains are as one agent of all logs saw them.
 
   // When every log has a whole chain, in order.
   std::vector<DateSpan> Restorable() const;
@@ -60,12 +61,14 @@ void NoteCovered(std::map<uint64_t, uint64_t>& covered, const BackupManifest& ma
 
 // Of two accounts of a chain, keeps the one that has come further, or else that in `into`.
 void MergeChains(Chains& into, const Chains& from, LogRange only);
+// Ends the chains of these reigns, and ranks them below all others.
+void Demote(Chains& chains, const std::set<uint64_t>& renounced);
 void DropPruned(Chains& chains, const Horizons& horizons);
 
 // These throw kCorrupt, naming the object, if it is missing. So does the second if it is damaged.
 Task<Bytes> ReadObject(ObjectStore& store, std::string name, std::optional<ObjectRange> range = {});
 Task<BackupManifest> ReadManifest(ObjectStore& store, RoundId round);
-// The same, and if it is of other data than the contents.
+// The same, and if it is of other data than the contents. Their renounced reigns are demoted.
 Task<BackupManifest> ReadManifestOf(ObjectStore& store, const BackupContents& contents,
                                     RoundId round);
 

@@ -17,9 +17,13 @@ Task<BackupIndex> ReadIndex(ObjectStore& store) {
   static const std::regex kSeal(R"([^.]+\.(\d{1,19})((?:\.\d{1,19})*)\.seal)");
   static const std::regex kBreak(R"([^.]+\.(\d{1,5})\.[0-9a-f]{16}\.broken)");
   static const std::regex kCheck(R"([^.]+\.(\d{1,5})\.([0-9a-f]{16})\.[0-9a-f]{16}\.checked)");
+  static const std::regex kRenounced(R"(\w+/reign\.([0-9a-f]{16})\.[0-9a-f]{16}\.renounced)");
   BackupIndex index;
   for (const auto& [name, size] : co_await store.List(kIndexFolder)) {
     if (index.id.empty() && std::regex_match(name, kId)) index.id = name;
+    if (std::smatch part; std::regex_match(name, part, kRenounced)) {
+      index.renounced.insert(std::stoull(part[1], nullptr, 16));
+    }
     const std::optional<RoundId> round = RoundOf(name);
     if (!round) continue;
     if (std::smatch part; std::regex_match(name, part, kSeal)) {
@@ -59,6 +63,11 @@ std::string IndexSealName(const RoundId& round, const RoundSum& sum) {
   std::ranges::copy(sum.previous_stamps, std::back_inserter(numbers));
   if (sum.previous_stamps.size() > kMostStamps) numbers = {0};
   return fmt::format("{}/{}.{}.seal", kIndexFolder, RoundText(round), fmt::join(numbers, "."));
+}
+
+Task<> StoreRenunciation(ObjectStore& store, uint64_t stamp) {
+  return store.Put(fmt::format("{}/reign.{:016x}.{:016x}.renounced", kIndexFolder, stamp, Random()),
+                   "");
 }
 
 Task<> StoreBreak(ObjectStore& store, ChainId chain) {

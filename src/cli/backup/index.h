@@ -35,13 +35,15 @@ struct BackupIndex {
   std::map<RoundId, RoundSum> sealed;
   Widenings widenings;
   CheckedReigns checked;
-  std::set<ChainId> broken;  // An agent has found that the store lost something of these.
+  std::set<ChainId> broken;      // An agent has found that the store lost something of these.
+  std::set<uint64_t> renounced;  // The stamps of reigns that their cluster has given up.
 };
 
 Task<BackupIndex> ReadIndex(ObjectStore& store);
 
 // A round's second seal, which outlasts the loss of the newest objects among the manifests.
 std::string IndexSealName(const RoundId& round, const RoundSum& sum);
+Task<> StoreRenunciation(ObjectStore& store, uint64_t stamp);
 Task<> StoreBreak(ObjectStore& store, ChainId chain);
 Task<> StoreWidening(ObjectStore& store, ChainId chain, Position at);
 Task<> StoreCheck(ObjectStore& store, ChainId chain, uint64_t stamp);

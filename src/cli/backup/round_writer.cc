@@ -126,6 +126,7 @@ Task<Chains> RoundWriter::EndRound(std::optional<BackupContents> news) {
 }
 
 void RoundWriter::Learn(const BackupContents& news) {
+  Demote(chains_, news.renounced);
   MergeChains(chains_, news.chains, round().logs);
   DropPruned(chains_, news.horizons);
   widenings_.insert(news.widenings.begin(), news.widenings.end());

@@ -19,7 +19,7 @@ class RoundWriter {
  public:
   RoundWriter(ObjectStore& store, BackupSource source, LogRange logs);
 
-  const ObjectStore& store() const { return store_; }
+  ObjectStore& store() const { return store_; }
   const BackupSource& source() const { return open_.source; }
   // With what is not saved yet.
   const Chains& chains() const { return chains_; }

@@ -1,0 +1,13 @@
+# A receiver that rejoined could not go on with its backup
+
+**Found by** a model that checked a record against the promises, on real processes.
+
+**Showed** A filtered peer was promoted, backed up and rejoined. Every later run was refused, and the default restore gave the value that `rejoin` had dropped.
+
+**Cause** Backups rank a later reign first. Since 0.4.1 a receiver can renounce its reign for an earlier one.
+
+**Fix** An agent that finds a chain of a reign which its site has renounced notes that in the index. Every reader then takes those chains for ended, and ranks them last. Their times can still be restored.
+
+**Test** `test_a_receivers_backup_goes_on_after_its_rejoin`, which failed before.
+
+**Cost** One empty object. A site stores what it renounced only from level 3 on. After an earlier rejoin its runs are still refused, and it needs a new URL.
