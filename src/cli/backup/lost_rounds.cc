@@ -19,11 +19,19 @@ Task<std::optional<std::string>> FindLostRounds(Site& site, ObjectStore& store, 
   for (size_t i = 0; i < holds.size(); ++i) {
     for (const HoldState& hold : *holds[i]) {
       has_any = true;
-      const auto reaches = [&hold](const auto& chain) {
-        return chain.second.end.position >= hold.after ||
-               chain.second.end_date_ms >= hold.backup_ms;
+      const auto& chains = contents.chains[log_at(i)];
+      const auto has_date = [&](const auto& one) {
+        return one.second.end_date_ms >= hold.backup_ms;
       };
-      if (hold.backup_ms == 0 || std::ranges::any_of(contents.chains[log_at(i)], reaches)) continue;
+      if (hold.backup_ms == 0 || std::ranges::any_of(chains, has_date)) continue;
+      // The clocks may have been set back. But a fork's positions show nothing.
+      const LogDescription log = co_await site.CallOwner(DescribeLog{log_at(i)});
+      const auto has_position = [&](const auto& one) {
+        const LogPoint end = one.second.end;
+        return end.position >= hold.after &&
+               log.history.Has(std::min(end.position, log.end.position), end.term);
+      };
+      if (std::ranges::any_of(chains, has_position)) continue;
       co_return fmt::format("its newest rounds are lost: {} has backed log {} up to position {}",
                             site.name(), Raw(log_at(i)), hold.after);
     }

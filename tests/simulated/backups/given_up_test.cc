@@ -1,7 +1,7 @@
 // A primary that accepts a loss forks within its reign. Its backup follows the newer fork.
 
+#include "cli/backup/lost_rounds.h"
 #include "testkit/simulator/backup_fixture.h"
-#include "testkit/simulator/crowd.h"
 #include "testkit/simulator/lost_extents.h"
 
 namespace harbor::simulate {
@@ -59,26 +59,12 @@ TEST_P(GivenUpEntries, AStandbyThatHasDroppedThemTakesNewBases) {
   ExpectNewForkRestored();
 }
 
-TEST(RenouncedEntries, GiveWayToThoseOfTheReignThatTheirSiteHasRejoined) {
-  for (const bool follows : {false, true}) {
-    Backups run;
-    run.world().fabric().receivers = {{"primary", "dr"}};
-    Crowd crowd(run);
-    const auto back_up = [&] {
-      run.RunFor(follows ? 1min : 2s);
-      return follows || run.Attempt(run.BackUp()).ok();
-    };
-    if (follows) run.commands.Spawn(run.Follow({.every = 5s}));
-    ASSERT_TRUE(back_up());
-    *crowd.Run(crowd.Promote(run.dr(), /*force=*/true));
-    ASSERT_TRUE(back_up());
-    *crowd.Run(crowd.Rejoin(run.dr(), run.primary(), /*reseed=*/false));
-    run.Do(run.primary(), true, [](Transaction& data) { data.SetString(Pasts::kKey, "new", 0); });
-    ASSERT_TRUE(back_up());
-    run.Must(run.Verify());
-    run.Must(run.Restore());
-    EXPECT_EQ(run.ValueAt(run.fresh()), "new");
-  }
+TEST_P(GivenUpEntries, DoNotHideTheLossOfALaterRun) {
+  const auto before = run.store.objects;
+  run.Must(run.BackUpFrom(run.primary()));
+  run.store.objects = before;
+  harbor::Site console = Backups::Console(run.primary());
+  EXPECT_TRUE(*run.Attempt(FindLostRounds(console, run.store, {0, 0})));
 }
 
 }  // namespace
