@@ -18,8 +18,10 @@ A later tester had a partition reject connections to both the replica and Sentin
 
 A server that has restarted since, and that no Sentinel or replica reaches, is in every byte a lone primary. No import can tell.
 
-A server that had kept one of its replicas still passed, since an application that uses Pub/Sub leaves the same statistics as a Sentinel. Three more signs tell them apart. A failover takes a replica away, so the server has had more of them than it has. An application has subscribers. And a Sentinel leaves its traces on the replicas too.
-So a server that has lost a replica now blocks the cutover if it has no subscriber, or a replica has those traces or cannot be asked. It still passes if its statistics were reset, or it has subscribers and only replicas that started after the cut.
+A server that had kept one of its replicas still passed, since an application that uses Pub/Sub leaves the same statistics as a Sentinel. Two more signs tell them apart. A failover takes a replica away, so the server has had more of them than it has. And a Sentinel leaves its traces on the replicas too.
+So a server that has lost a replica now blocks the cutover if another has those traces or cannot be asked.
+
+It still passes if its replicas all started after the cut, and `test_a_replaced_primary_that_has_a_new_replica_is_not_closed` is expected to fail. We tried to refuse any such server with no subscriber. A tester showed that this refuses an ordinary primary whose application was stopped for the move.
 
 **Test** `test_a_replaced_primary_that_kept_a_replica_is_not_closed`, which failed before, `test_an_application_that_uses_pubsub_is_taken_for_no_sentinel`, `test_a_replica_that_vanishes_with_its_sentinel_holds_a_cutover_up`, `test_a_replaced_primary_is_not_closed_though_no_sentinel_is_asked`, `test_a_sentinel_that_is_not_heard_gives_no_consent`, `test_a_cutover_after_failovers_on_both_sides_is_exact` and `test_a_primary_whose_replica_has_taken_over_is_not_closed`.
 

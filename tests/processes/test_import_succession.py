@@ -165,30 +165,37 @@ def test_a_replica_that_vanishes_with_its_sentinel_holds_a_cutover_up(target, se
     assert not is_closed(source.leader)
 
 
-@pytest.mark.parametrize("has_subscriber", [False, True])
-def test_a_replaced_primary_that_kept_a_replica_is_not_closed(target, servers, has_subscriber):
+def test_a_replaced_primary_that_kept_a_replica_is_not_closed(target, servers):
     source = Watched(servers)
     source.prepare()
     kept = servers.start("redis", "--replica-priority", 0)
-    if has_subscriber:
-        make_replica(kept, of=source.leader)
-        call(kept, "ACL", "SETUSER", "default", "-slaveof", "-replicaof")
-        wait_until(lambda: b"cmdstat_subscribe" in call(kept, "INFO", "commandstats"))
-    traced = kept if has_subscriber else source.leader
-    wait_until(lambda: b"cmdstat_publish" in call(traced, "INFO", "commandstats"))
-    call(source.leader, "ACL", "SETUSER", "default", "-slaveof", "-replicaof")
+    make_replica(kept, of=source.leader)
+    for server in (source.leader, kept):
+        call(server, "ACL", "SETUSER", "default", "-slaveof", "-replicaof")
+    wait_until(lambda: all(trace in call(server, "INFO", "commandstats")
+                           for trace in (b"cmdstat_subscribe", b"cmdstat_publish")
+                           for server in (source.leader, kept)))
     wait_until(lambda: succeeds(source.sentinel, "SENTINEL", "FAILOVER", "main"))
     wait_until(lambda: call(source.sentinel, "SENTINEL", "GET-MASTER-ADDR-BY-NAME", "main")
                == source.replica.encode().split(b":"))
     servers.kill(source.sentinel)
-    if not has_subscriber:
-        make_replica(kept, of=source.leader)
-    with Connection(source.leader) as application:
-        if has_subscriber:
-            application.call("SUBSCRIBE", "news")
-        target.launch(source.leader, *CUTOVER)
-        target.wait_for("out of touch with its Sentinels")
-        assert not is_closed(source.leader)
+    target.launch(source.leader, *CUTOVER)
+    target.wait_for("out of touch with its Sentinels")
+    assert not is_closed(source.leader)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="it looks like any primary whose clients use Pub/Sub")
+def test_a_replaced_primary_that_has_a_new_replica_is_not_closed(target, servers):
+    source = Watched(servers)
+    source.prepare()
+    call(source.leader, "ACL", "SETUSER", "default", "-slaveof", "-replicaof")
+    source.promote()
+    servers.kill(source.sentinel)
+    make_replica(servers.start("redis"), of=source.leader)
+    if "Cut over in" in target.run(source.leader, *CUTOVER, expect=None):
+        pytest.fail("the replaced primary was cut over")
+    target.run(source.leader, *CUTOVER, expect=1)
 
 
 def test_an_application_that_uses_pubsub_is_taken_for_no_sentinel(target, servers):
@@ -199,7 +206,7 @@ def test_an_application_that_uses_pubsub_is_taken_for_no_sentinel(target, server
         application.call("CLIENT", "SETNAME", "application")
         application.call("SUBSCRIBE", "news")
         call(primary, "PUBLISH", "news", "hello")
-        target.run(primary, *CUTOVER)
+    target.run(primary, *CUTOVER)
     assert is_closed(primary)
 
 

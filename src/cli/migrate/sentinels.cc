@@ -32,7 +32,7 @@ bool HasTracesOfSentinel(const ServerInfo& info) {
 }
 
 // A failover takes a replica away. If others stay, the traces may be those of an application that
-// uses Pub/Sub. But that has subscribers, and mostly on the primary alone.
+// uses Pub/Sub. But that mostly uses the primary alone.
 bool SeemsAbandoned(const ServerInfo& info, const load::Credentials& credentials) {
   if (!HasTracesOfSentinel(info)) return false;
   std::map<std::string, load::Command> questions;
@@ -41,7 +41,6 @@ bool SeemsAbandoned(const ServerInfo& info, const load::Credentials& credentials
   }
   if (questions.empty()) return true;
   if (info.CallsOf("psync") <= std::ssize(questions)) return false;
-  if (info.Number("pubsub_channels") + info.Number("pubsub_patterns") == 0) return true;
   auto replies = Bystanders(credentials).Ask(questions);
   return std::ranges::any_of(replies, [](auto& reply) {
     return !reply.second.ok() || HasCallsOfSentinel(ServerInfo(reply.second->text));
