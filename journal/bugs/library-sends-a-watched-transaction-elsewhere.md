@@ -17,9 +17,12 @@ Transactions are of four kinds: they name a watched key or not, and they watch s
 
 We had also argued that three cases have the bytes of a correct client. A model that reviewed this showed that a rare error breaks no promise.
 
-- **A reset follows the reply to `EXEC`.** That now stops one unwatched transaction with the very same commands.
-- **The connection is closed cleanly, or only falls silent.** The next transaction on that key from a later connection adopts the watch, and is stopped if the key has changed. Before that it gives an open connection a second to speak.
-  Programs often end without `UNWATCH`, and redis-py sends every pipeline as a transaction. So a node learns each host's *shapes*, which are a transaction's first four command names. A shape that has come with no watch to adopt is never stopped, and one that has never been watched is stopped only once.
+- **A reset follows the reply to `EXEC`.** That now stops one unwatched transaction a minute with the very same commands.
+- **The connection is closed cleanly.** The next transaction on that key from a later connection adopts the watch, and is stopped if the key has changed.
+  Programs often end without `UNWATCH`, and redis-py sends every pipeline as a transaction. So a node learns each host's *shapes*, which are a transaction's first four command names. A shape that has come with no watch to adopt is never stopped. On a key with several such watches, a shape is stopped once, or 64 times an hour if it has also come watched.
+
+A tester then gave correct programs up to 50 needless errors in a row, one for each watch. Those are now bounded, or need a key that the transaction uses without watching it.
+We also let a watch be adopted if its connection had only been silent for a second. A worker that merely thought for that long then failed a stranger's transaction, with no fault at all, so we took that out.
 
 **Test** `LostWatchesTest.*`, `StrayWatchesTest.*`, `WatchCopiesTest.*`, and `test_ioredis_overdraws_no_account_whose_watch_it_has_left_behind`. On 0.4.0 its drain, clean stop, cut and kill each overdraw.
 In one run each, 24 ioredis clients made about 8,000 watched increments while four nodes were killed in turn. On 0.4.0, 7 ran unchecked after their key had changed. With the fix none did, and no unwatched client on other keys was refused.
@@ -34,7 +37,8 @@ And that a reset after the reply to `EXEC` means that the reply was lost. A mode
 **No fix exists where a correct client sends the same bytes again and again.** To stop those would stop that client for good.
 
 - Two callers share a connection, and the first one's `EXEC` ends the second's watch. One caller with two `WATCH`es and two transactions looks the same. `OpenBug.AnotherCallersExecEndsAWatchOnASharedConnection` is expected to fail.
-- The connection is closed cleanly or is silent, and its host also sends that shape unwatched. `OpenBug.AStrayWatchMissesATransactionThatItsHostAlsoSendsUnwatched` is expected to fail.
+- The first connection still seems open. Two programs on one host look the same. `OpenBug.ATransactionRunsUncheckedWhileItsWatchsConnectionSeemsOpen` is expected to fail.
+- The connection is closed cleanly, and its host also sends that shape unwatched.
 - Another transaction of the same kind takes the error, or the transaction watches the lost keys again but does not read them again.
 
 **Not built.** The new owner hears nothing if the watch's node dies while the one that keeps its copy is dead or silent. It may hear too late on a slow network, and it hears nothing from the other site or on a branch. A watch that was closed cleanly does not follow a later move.

@@ -16,6 +16,8 @@ struct OpenMulti {
   // Some commands have no keys, and some of those change the node or the connection.
   bool has_keyless = false;
   bool changes_node = false;
+  // It has a TIME that is answered before its turn in the log.
+  bool shows_time = false;
   // A command was refused, so EXEC will be.
   bool spoiled = false;
   RequestList commands;
@@ -26,7 +28,6 @@ struct Watching {
   std::optional<uint16_t> slot;
   // A key could not be watched, or its log has moved, so it counts as changed.
   bool failed = false;
-  bool is_passed_on = false;  // So no other connection may adopt it. See StrayWatches.
   size_t bytes = 0;
   std::vector<std::shared_ptr<KeyWatch>> watches;
 

@@ -113,7 +113,10 @@ const Command& ChooseTime(Client& client, Args args) {
   static const Command kInLog{.name = "time", .arity = 1, .on_keys = TimeInLog};
   static const Command kAfterOthers{.name = "time", .arity = 1, .alone = TimeAfterOthers};
   if (!client.multi) return client.pipeline.queues_idle() ? ResolveCommand(args) : kAfterOthers;
-  if (!client.multi->slot && !client.multi->has_script) return ResolveCommand(args);
+  if (!client.multi->slot && !client.multi->has_script) {
+    client.multi->shows_time = true;
+    return ResolveCommand(args);
+  }
   NextTimeUs(client.node);  // The answer is no earlier than this, though a standby's log is.
   return kInLog;
 }

@@ -66,19 +66,19 @@ bool LostWatches::Stop(const Multi& multi) {
       std::ranges::subrange(kept_.lower_bound({multi.sender, multi.slot, 0}),
                             kept_.upper_bound({multi.sender, multi.slot, UINT64_MAX})) |
       std::views::values;
-  // A program that repeats it after the error means it.
-  const bool may_be_resent =
-      watched.empty() && std::ranges::none_of(own, [&](const Kept& kept) {
-        return kept.watch.commands == sum && kept.stopped_client == multi.client;
-      });
+  const bool was_stopped = std::ranges::any_of(
+      own, [&](const Kept& kept) { return kept.stopped_client == multi.client; });
+  const auto is_unguarded = [&](uint32_t key) {
+    return named.contains(key) && !watched.contains(key);
+  };
   for (Kept& kept : own) {
     LostWatch& watch = kept.watch;
-    if (watch.settled || (watch.commands && !(may_be_resent && watch.commands == sum))) continue;
+    if (watch.settled || (watch.commands && !(watched.empty() && watch.commands == sum))) continue;
     if (std::ranges::all_of(watch.keys, [&](uint32_t key) { return watched.contains(key); }))
       continue;
-    const bool is_near = watch.commands || std::ranges::any_of(watch.keys, [&](uint32_t key) {
-                           return named.contains(key);
-                         });
+    const bool is_near = watch.commands || std::ranges::any_of(watch.keys, is_unguarded);
+    // It has started again since, so all of its watches are in force.
+    if (was_stopped && !is_near && !watched.empty()) continue;
     const size_t kind = 2 * size_t{is_near} + size_t{watched.empty()};
     if (kept.stopped_kinds.test(kind)) continue;
     kept.stopped_kinds.set(kind);

@@ -125,72 +125,64 @@ TEST_F(LostWatchesTest, AResetAfterTheReplyStopsOnlyTheSameTransactionAndOnlyOnc
     Caller(world, node()).Ask("WATCH b;MULTI;INCR b;EXEC");
   }
   EXPECT_FALSE(IsRefused(node(), "MULTI;INCRBY b 1;EXEC"));
-  Caller& again = Connect();
-  EXPECT_THAT(again.Ask("MULTI;INCR b;EXEC"), testing::HasSubstr("-EXECABORT"));
-  EXPECT_EQ(again.Ask("MULTI;INCR b;EXEC"), "+OK +QUEUED *1 :5");
   EXPECT_TRUE(IsRefused(node()));
+  EXPECT_FALSE(IsRefused(node()));
 }
 
-// Its parameter says whether the watcher's connection is closed, or only silent.
-class StrayWatchesTest : public LostWatchesTest, public testing::WithParamInterface<bool> {
+class StrayWatchesTest : public LostWatchesTest {
  protected:
-  void Stray() {
-    Caller& caller = Connect();
-    caller.Ask("WATCH b");
-    if (GetParam()) caller.session().NoteHangUp();
+  void Stray(const std::string& keys = "b") {
+    Caller caller(world, node());
+    caller.Ask("WATCH " + keys);
+    caller.session().NoteHangUp();
   }
 
-  bool IsRefusedAfterAChange() {
-    Stray();
-    Connect().Ask("INCR b");
-    Caller& caller = Connect();
-    caller.Send("MULTI;INCR b;EXEC;PING");
-    world.RunFor(2 * StrayWatches::kSilence);
-    const std::string replies = caller.Replies();
-    EXPECT_THAT(replies, testing::EndsWith("+PONG"));
-    return replies.find("-EXECABORT a WATCH") != std::string::npos;
+  bool IsRefusedAfterAChange(const std::string& key = "b") {
+    Connect().Ask("INCR " + key);
+    return IsRefused(node(), "MULTI;INCR " + key + ";EXEC");
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(ClosedOrSilent, StrayWatchesTest, testing::Bool());
-
-TEST_P(StrayWatchesTest, ATransactionOnALaterConnectionIsChecked) {
-  for (int i = 0; i < 3; ++i) {
-    EXPECT_TRUE(IsRefusedAfterAChange());
-    EXPECT_THAT(Connect().Ask("WATCH b;MULTI;INCR b;EXEC"), testing::HasSubstr("*1 :"));
+TEST_F(StrayWatchesTest, EachOfManyChecksItsOwnTransaction) {
+  for (int i = 0; i < 100; ++i) {
+    Stray(fmt::format("{{b}}{}", i));
+  }
+  for (int i = 0; i < 100; ++i) {
+    EXPECT_TRUE(IsRefusedAfterAChange(fmt::format("{{b}}{}", i))) << i;
   }
 }
 
-TEST_P(StrayWatchesTest, ItRunsIfNothingHasChanged) {
+TEST_F(StrayWatchesTest, ItRunsIfNothingHasChanged) {
   Stray();
-  world.RunFor(StrayWatches::kSilence);
   EXPECT_EQ(Connect().Ask("MULTI;INCR b;EXEC"), "+OK +QUEUED *1 :1");
 }
 
-TEST_P(StrayWatchesTest, AShapeThatIsNeverWatchedIsStoppedOnlyOnce) {
+TEST_F(StrayWatchesTest, AShapeThatIsNeverWatchedIsStoppedOnlyOnce) {
+  Stray();
+  Stray();
   EXPECT_TRUE(IsRefusedAfterAChange());
   EXPECT_FALSE(IsRefusedAfterAChange());
 }
 
-TEST_P(StrayWatchesTest, AShapeThatHasNeededNoWatchIsNeverStopped) {
+TEST_F(StrayWatchesTest, AShapeThatHasNeededNoWatchIsNeverStopped) {
   Connect().Ask("MULTI;INCR b;EXEC;WATCH b;MULTI;INCR b;EXEC");
+  Stray();
   EXPECT_FALSE(IsRefusedAfterAChange());
 }
 
-TEST_F(LostWatchesTest, ASecondWatchHidesNoneWhoseConnectionWasClosed) {
-  watcher->Ask("WATCH b");
-  watcher->session().NoteHangUp();
-  EXPECT_THAT(Connect().Ask("INCR b;WATCH {b}limit;MULTI;DECR b;EXEC"), testing::EndsWith("*-1"));
+TEST_F(StrayWatchesTest, OnlyAWatchOfTheKeysThatItUsesLetsATransactionPass) {
+  Stray("b {b}cart");
+  EXPECT_THAT(Connect().Ask("INCR b;WATCH b;MULTI;DECR b;EXEC"), testing::EndsWith(":0"));
+  EXPECT_THAT(Connect().Ask("WATCH {b}limit;MULTI;DECR b;EXEC"), testing::EndsWith("*-1"));
 }
 
-TEST_F(LostWatchesTest, AWatcherThatSpeaksAgainStopsNobody) {
-  watcher->Ask("WATCH b");
-  Caller& other = Connect();
-  other.Send("INCR b;MULTI;INCR b;EXEC");
-  world.RunFor(StrayWatches::kSilence / 2);
-  watcher->Ask("GET b");
-  world.RunFor(Node::kRetryPause);
-  EXPECT_EQ(other.Replies(), ":1 +OK +QUEUED *1 :2");
+TEST_F(LostWatchesTest, ManyOfOtherKeysCostAWatcherOneTry) {
+  for (int i = 0; i < 3; ++i) {
+    Caller(world, node()).Ask(fmt::format("WATCH {{b}}{}", i));
+  }
+  for (const char* end : {"*-1", "*1 :1"}) {
+    EXPECT_THAT(watcher->Ask("WATCH b;MULTI;INCR b;EXEC"), testing::EndsWith(end));
+  }
 }
 
 class WatchCopiesTest : public LostWatchesTest {

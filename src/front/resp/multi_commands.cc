@@ -197,17 +197,15 @@ void Exec(Client& client, Args args, Reply& reply) {
   }
 }
 
-Task<> ExecAfterDoubt(Client& client, Args args, Reply& reply) {
-  while (StrayWatches::IsInDoubt(client)) {
-    co_await Sleep(Node::kRetryPause);
-  }
-  Exec(client, args, reply);
+Task<> ExecAfterOthers(Client& client, Args args, Reply& reply) {
+  co_return Exec(client, args, reply);
 }
 
 const Command& ChooseExec(Client& client, Args args) {
-  static const Command kInDoubt{
-      .name = "exec", .arity = -1, .alone = ExecAfterDoubt, .steers_multi = true};
-  return client.node.stray_watches.MayAdoptOpen(client) ? kInDoubt : ResolveCommand(args);
+  static const Command kAfterOthers{
+      .name = "exec", .arity = -1, .alone = ExecAfterOthers, .steers_multi = true};
+  const bool waits = client.multi && client.multi->shows_time && !client.pipeline.queues_idle();
+  return waits ? kAfterOthers : ResolveCommand(args);
 }
 
 void QueueOnKeys(Client& client, const Command& command, Args args) {

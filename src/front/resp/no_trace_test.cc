@@ -20,8 +20,8 @@ TEST_F(OpenBug, AnotherCallersExecEndsAWatchOnASharedConnection) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(reply, EndsWith("*-1")), "*1 +OK");
 }
 
-TEST_F(OpenBug, AStrayWatchMissesATransactionThatItsHostAlsoSendsUnwatched) {
-  Connect().Ask("MULTI;SET b old;EXEC;WATCH b");
+TEST_F(OpenBug, ATransactionRunsUncheckedWhileItsWatchsConnectionSeemsOpen) {
+  Connect().Ask("WATCH b");
   Connect().Ask("SET b newer");
   const std::string reply = Connect().Ask("MULTI;SET b older;EXEC");
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(reply, EndsWith("*-1")), "*1 +OK");

@@ -69,8 +69,9 @@ TEST_F(ScriptsTest, TimeDoesNotGoBackAfterOne) {
 }
 
 TEST_F(ScriptsTest, ATimeThatIsSentWithOneKeepsItsPlace) {
-  const std::string three = "TIME;EVAL \"return redis.call('TIME')\" 1 a;TIME";
-  for (const std::string& commands : {three, "MULTI;" + three + ";EXEC"}) {
+  const std::string two = "TIME;EVAL \"return redis.call('TIME')\" 1 a;";
+  for (const std::string& commands :
+       {two + "TIME", "MULTI;" + two + "TIME;EXEC", two + "MULTI;TIME;GET a;GET a;EXEC"}) {
     std::istringstream replies(caller().Ask(commands));
     std::vector<int64_t> times_us;
     for (std::string word; replies >> word;) {

@@ -76,7 +76,6 @@ void Session::NoteHangUp() {
     if (!client_.quitting) node_.stray_watches.NoteClosed(client_);
     client_.Depart();
   }
-  client_.watching.is_passed_on = true;
   client_.watched_slots.LoseAll();
 }
 

@@ -13,27 +13,6 @@ constexpr int kMostTried = 64;
 // For a program that sends one shape both ways, and leaves watches on its keys all the time.
 constexpr int kMostErrorsInAnHour = 64;
 
-size_t CountAmong(std::span<const std::shared_ptr<KeyWatch>> watches,
-                  const std::set<uint32_t>& keys) {
-  return std::ranges::count_if(
-      watches, [&](const auto& watch) { return keys.contains(Crc32c(watch->key)); });
-}
-
-// Those that watch one of its keys, and have sent nothing since the client connected.
-std::vector<Client*> QuietWatchers(const Client& client, const RequestList& commands) {
-  const std::set<uint32_t> named = KeysNamedBy(commands);
-  std::vector<Client*> found;
-  for (const auto& [id, other] : client.node.clients) {
-    if (other->watching.slot && !other->watching.is_passed_on &&
-        other->last_input <= client.connected && other->Sender() == client.Sender() &&
-        CountAmong(other->watching.watches, named) > 0) {
-      found.push_back(other);
-    }
-  }
-  std::ranges::sort(found, {}, &Client::last_input);
-  return found;
-}
-
 }  // namespace
 
 bool StrayWatches::Habit::MayBeStopped() const {
@@ -56,58 +35,53 @@ StrayWatches::Habit& StrayWatches::HabitOf(uint64_t sender, const RequestList& c
 
 void StrayWatches::NoteClosed(const Client& client) {
   const Watching& watching = client.watching;
-  if (!watching.slot || watching.is_passed_on || client.access < Access::kReadWrite) return;
-  const Place place{client.Sender(), *watching.slot, ++last_closing_};
-  closed_[place] = {watching.watches, client.last_input};
-  closings_.push_back({place, Now(), watching.held_bytes()});
-  bytes_ += closings_.back().bytes;
+  if (!watching.slot || client.access < Access::kReadWrite) return;
+  Closed& closed = closed_.emplace_back(
+      Closed{watching.watches, {}, client.last_input, Now(), watching.held_bytes()});
+  for (const auto& watch : closed.watches) {
+    closed.places.emplace_back(client.Sender(), Crc32c(watch->key), client.id);
+    by_key_[closed.places.back()] = &closed;
+  }
+  bytes_ += closed.bytes;
   DropOld();
 }
 
-void StrayWatches::DropOld() {
-  while (!closings_.empty() &&
-         (bytes_ > kMostBytes || closings_.front().at + LostWatches::kLifetime <= Now())) {
-    closed_.erase(closings_.front().place);
-    bytes_ -= closings_.front().bytes;
-    closings_.pop_front();
+void StrayWatches::Unlist(const Closed& closed) {
+  for (const Place& place : closed.places) {
+    by_key_.erase(place);
   }
 }
 
-bool StrayWatches::MayAdoptOpen(const Client& client) {
-  return client.multi && client.multi->commands.writes() && !client.watching.slot &&
-         !client.watching.failed && !client.has_adopted &&
-         HabitOf(client.Sender(), client.multi->commands).MayBeStopped() &&
-         !QuietWatchers(client, client.multi->commands).empty();
-}
-
-bool StrayWatches::IsInDoubt(const Client& client) {
-  return std::ranges::any_of(
-      QuietWatchers(client, client.multi->commands), [](const Client* other) {
-        return Now() < other->last_input + kSilence &&
-               std::ranges::any_of(other->watching.watches, &KeyWatch::HasSeenChange);
-      });
+void StrayWatches::DropOld() {
+  while (!closed_.empty() &&
+         (bytes_ > kMostBytes || closed_.front().at + LostWatches::kLifetime <= Now())) {
+    Unlist(closed_.front());
+    bytes_ -= closed_.front().bytes;
+    closed_.pop_front();
+  }
 }
 
 // Any of several may be its own, so it gets all. The latest is used up, which has seen least
 // change.
-void StrayWatches::AdoptClosed(const Client& client, Multi& multi) {
+size_t StrayWatches::AdoptClosed(const Client& client, Multi& multi) {
   DropOld();
-  const auto first = closed_.lower_bound({multi.sender, multi.slot, 0});
-  auto next = closed_.upper_bound({multi.sender, multi.slot, UINT64_MAX});
-  if (next == first) return;
+  if (by_key_.empty() || client.has_adopted) return 0;
   const std::set<uint32_t> watched = KeysWatchedBy(multi);
-  const std::set<uint32_t> named = KeysNamedBy(multi.commands);
-  std::optional<Place> latest;
-  for (int tried = 0; next != first && tried < kMostTried; ++tried) {
-    const auto& [watches, last_input] = (--next)->second;
-    if (last_input > client.connected || CountAmong(watches, named) == 0 ||
-        CountAmong(watches, watched) == watches.size()) {
-      continue;
+  std::map<uint64_t, const Closed*> found;  // By client.
+  for (const uint32_t key : KeysNamedBy(multi.commands)) {
+    if (watched.contains(key)) continue;
+    const auto first = by_key_.lower_bound({multi.sender, key, 0});
+    auto next = by_key_.upper_bound({multi.sender, key, client.id});
+    for (int tried = 0; next != first && tried < kMostTried; ++tried) {
+      const auto& [place, closed] = *--next;
+      if (closed->last_input <= client.connected) found[std::get<2>(place)] = closed;
     }
-    std::ranges::copy(watches, std::back_inserter(multi.adopted));
-    if (!latest) latest = next->first;
   }
-  if (latest) closed_.erase(*latest);
+  for (const auto& [id, closed] : found) {
+    std::ranges::copy(closed->watches, std::back_inserter(multi.adopted));
+  }
+  if (!found.empty()) Unlist(*found.rbegin()->second);
+  return found.size();
 }
 
 void StrayWatches::Adopt(Client& client, Multi& multi) {
@@ -115,21 +89,15 @@ void StrayWatches::Adopt(Client& client, Multi& multi) {
   Habit& habit = HabitOf(multi.sender, multi.commands);
   if (!multi.watches.empty()) {
     habit.watches = true;
-    if (!std::exchange(client.has_adopted, false)) AdoptClosed(client, multi);
+    client.has_adopted = AdoptClosed(client, multi) > 0;
   } else if (habit.MayBeStopped()) {
-    if (!client.has_adopted) {
-      AdoptClosed(client, multi);
-      const std::vector<Client*> quiet = QuietWatchers(client, multi.commands);
-      if (multi.adopted.empty() && !quiet.empty()) quiet.back()->watching.is_passed_on = true;
-      for (const Client* other : quiet) {
-        std::ranges::copy(other->watching.watches, std::back_inserter(multi.adopted));
-      }
-    }
-    habit.errors += std::ranges::any_of(multi.adopted, &KeyWatch::HasSeenChange);
+    const size_t found = AdoptClosed(client, multi);
+    // If there was only one, the program's next try shows whether it needs a watch.
+    habit.errors += found > 1 && std::ranges::any_of(multi.adopted, &KeyWatch::HasSeenChange);
     habit.needs_no_watch =
-        multi.adopted.empty() && !client.node.jobs->lost_watches.HasAny(multi.sender, multi.slot);
+        found == 0 && !client.node.jobs->lost_watches.HasAny(multi.sender, multi.slot);
+    client.has_adopted |= found > 0;
   }
-  client.has_adopted |= !multi.adopted.empty();
 }
 
 }  // namespace harbor::resp

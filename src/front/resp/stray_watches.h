@@ -9,34 +9,25 @@
 
 namespace harbor::resp {
 
-// A watch *strays* if its connection is closed cleanly or falls silent. Its program may have ended
-// or be thinking, or its library may have lost the connection and opened another. So a transaction
-// on a later connection of that sender adopts the watch, and is stopped only if a key has changed.
+// A watch *strays* if its connection is closed cleanly. Its program may have ended, or a proxy may
+// have closed it, and its library opened another. So a transaction on its key from a later
+// connection of that sender adopts the watch, and is stopped only if a key has changed.
 //
 // A program also has transactions that need no watch. Those are known by their shape, once one has
 // come with no watch to adopt.
 class StrayWatches {
  public:
-  // A connection that has sent nothing for so long may be dead.
-  static constexpr Duration kSilence = 1s;
-
   void NoteClosed(const Client& client);
-  // Whether the client's open transaction would adopt a watch of an open connection.
-  bool MayAdoptOpen(const Client& client);
-  // If so, whether that would stop it, though the watcher may yet speak.
-  static bool IsInDoubt(const Client& client);
   void Adopt(Client& client, Multi& multi);
 
  private:
   using Watches = std::vector<std::shared_ptr<KeyWatch>>;
-  using Place = std::tuple<uint64_t, uint16_t, uint64_t>;  // A sender, a slot and a serial number.
+  using Place = std::tuple<uint64_t, uint32_t, uint64_t>;  // A sender, a key's sum and a client.
 
   struct Closed {
     Watches watches;
+    std::vector<Place> places;
     Instant last_input;
-  };
-  struct Closing {
-    Place place;
     Instant at;
     size_t bytes;
   };
@@ -51,12 +42,13 @@ class StrayWatches {
   };
 
   Habit& HabitOf(uint64_t sender, const RequestList& commands);
-  void AdoptClosed(const Client& client, Multi& multi);
+  // Yields how many it could have come from.
+  size_t AdoptClosed(const Client& client, Multi& multi);
+  void Unlist(const Closed& closed);
   void DropOld();
 
-  std::map<Place, Closed> closed_;
-  std::list<Closing> closings_;
-  uint64_t last_closing_ = 0;
+  std::list<Closed> closed_;
+  std::map<Place, const Closed*> by_key_;  // Unless they are used up.
   size_t bytes_ = 0;
   std::unordered_map<uint64_t, Habit> habits_;
 };

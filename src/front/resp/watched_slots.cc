@@ -31,6 +31,8 @@ void WatchedSlots::NoteTransaction(const Multi& multi) {
   last_transaction_ = executed_.begin()->second.watch;
   last_transaction_->slot = multi.slot;
   last_transaction_->commands = SumOfCommands(multi.commands);
+  last_transaction_->id =
+      Mix(multi.sender ^ *last_transaction_->commands);  // Alike ones count once.
 }
 
 void WatchedSlots::LoseWhere(const std::function<bool(uint16_t)>& has_moved) {
