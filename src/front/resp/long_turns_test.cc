@@ -36,6 +36,20 @@ TEST_F(LongTurns, ALongReadGivesUpItsPlaceAmongTheShortOnes) {
   EXPECT_THROW(reading->transaction().CountWork(64 * kMiB), NeedsThread);
 }
 
+// See journal/bugs/write-of-many-cold-keys-stops-a-log.md.
+using OpenBugOfTurns = SessionTest;
+TEST_F(OpenBugOfTurns, LookupsOfShortStringsDoNotCount) {
+  const auto workspace = Workspace::Create(*router.store(0).rows);
+  Transaction& data = workspace->Begin(router.store(0).rows, WallNow());
+  data.AllowRows(100);
+  const auto look_up_many = [&] {
+    for (int key = 0; key < 100'000; ++key) {
+      data.Get(std::to_string(key));
+    }
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(look_up_many(), TurnTooLong), "throws nothing");
+}
+
 // See journal/bugs/excess-writes-wait-in-their-clients.md.
 using OpenBugOfOverload = SessionTest;
 TEST_F(OpenBugOfOverload, WritesBeyondALogsRateWaitAndAreNotRefused) {

@@ -42,7 +42,7 @@ class Ballast::BorrowingFile final : public File {
 
   void Write(uint64_t offset, BytesView bytes) override {
     // Some file systems report a lack of room only at the sync, which cannot be repeated.
-    if (ballast_->is_near_full_ && ballast_->held_ > 0) {
+    if (ballast_->may_run_short_ && ballast_->held_ > 0) {
       ballast_->LendIfShort(Beyond(InBlocks(offset + bytes.size()), InBlocks(file_->Size())));
     }
     ballast_->WithRoom(bytes.size(), [&] { file_->Write(offset, bytes); });
@@ -69,9 +69,12 @@ void Ballast::MakeFolder(const std::string& path) {
 
 void Ballast::Remove(const std::string& path) {
   const uint64_t bytes = held_ < wanted_ ? InBlocks(SizeOf(*disk_, path)) : 0;
+  if (bytes == 0) return WithRoom(0, [&] { disk_->Remove(path); });
+  TakeBack();  // For the file before it.
+  const uint64_t free = disk_->FreeBytes();
   WithRoom(0, [&] { disk_->Remove(path); });
-  if (bytes == 0) return;
   const std::lock_guard lock(mutex_);
+  free_before_ = free;
   freed_ += bytes;
 }
 
@@ -104,6 +107,7 @@ void Ballast::WithRoom(uint64_t bytes, const std::function<void()>& change) {
     const uint64_t before = held_;
     Resize(Beyond(before, InBlocks(bytes) + slack));
     freed_ += before - held_;
+    free_before_ = 0;
   }
 }
 
@@ -114,7 +118,8 @@ void Ballast::TakeBack() try {
   const uint64_t lacking = Beyond(wanted_, before);
   const uint64_t free = disk_->FreeBytes();
   freed_ = std::min(freed_, lacking);
-  Resize(before + std::min({lacking, free, std::max(freed_, Beyond(free, margin_))}));
+  const uint64_t own = std::min(freed_, Beyond(free, free_before_));
+  Resize(before + std::min(lacking, std::max(own, Beyond(free, margin_))));
   freed_ = Beyond(freed_, held_ - before);
 } catch (const Error&) {
   return;  // The next measure reports it.
@@ -134,9 +139,9 @@ Task<> Ballast::Measure(DiskSpace& space) {
   space.SetDeviceFree(free);
   const bool has_no_room = Beyond(free, held_) < space.reserve() / 64;
   measures_without_room_ = has_no_room ? measures_without_room_ + 1 : 0;
-  is_near_full_ = free < 2 * space.reserve();
-  margin_ = space.reserve() / 8;
-  wanted_ = WantedBytes(space);
+  may_run_short_ = free < 4 * space.reserve();
+  margin_ = space.reserve();
+  wanted_ = WantedBytes(space, free);
   if (wanted_ == held_) co_return;
   co_await Blocking([self] {
     self->TakeBack();
@@ -145,17 +150,19 @@ Task<> Ballast::Measure(DiskSpace& space) {
   });
 }
 
-uint64_t Ballast::WantedBytes(const DiskSpace& space) const {
+uint64_t Ballast::WantedBytes(const DiskSpace& space, uint64_t free) const {
   const uint64_t reserve = space.reserve();
   const uint64_t before = std::max(wanted_.load(), held_.load());
   if (!space.counted()) return before;
+  const bool is_near_full = free < 2 * reserve;
   // With less data, no deletes could bring the reserve back.
-  if (space.used() < reserve / 2 && !is_near_full_) return 0;
+  if (space.used() < reserve / 2 && !is_near_full) return 0;
   const uint64_t whole = InBlocks(reserve / 8 * 6);
   const uint64_t shared = InBlocks(reserve / 8 * 5);
   if (before == 0 && space.used() < reserve) return 0;
-  if (measures_without_room_ >= kMeasuresBeforeSharing) return shared;
-  if (is_near_full_) return std::clamp(before, shared, whole);
+  if (measures_without_room_ >= kMeasuresBeforeSharing) return std::min(before, shared);
+  // Other nodes may share the disk, and need what is left.
+  if (is_near_full) return std::min(before, whole);
   return before >= whole / 8 * 7 && before <= whole ? before : whole;
 }
 

@@ -13,7 +13,7 @@ namespace harbor {
 // A disk with a file that holds part of the reserve, so that another program cannot take the room
 // that deletes and their compaction need. The file counts as free space.
 //
-// Invariant: its room is never left free for another program. On a full disk each of the node's
+// Invariant: its room is never left free for another program. Near a full disk each of the node's
 // writes cuts off just what it needs, and what the node removes goes back to the file. The one
 // exception is a sixth of it, for etcd and the node's small files, once the device has no room.
 class Ballast final : public Disk, public std::enable_shared_from_this<Ballast> {
@@ -44,7 +44,7 @@ class Ballast final : public Disk, public std::enable_shared_from_this<Ballast> 
  private:
   class BorrowingFile;
 
-  uint64_t WantedBytes(const DiskSpace& space) const;
+  uint64_t WantedBytes(const DiskSpace& space, uint64_t free) const;
   void LendIfShort(uint64_t bytes);
   // Repeats a change for which the device has no room, with `bytes` and some more from the file.
   void WithRoom(uint64_t bytes, const std::function<void()>& change);
@@ -52,13 +52,14 @@ class Ballast final : public Disk, public std::enable_shared_from_this<Ballast> 
   void Resize(uint64_t bytes);
 
   const std::shared_ptr<Disk> disk_;
-  std::mutex mutex_;  // For changes of the next two.
+  std::mutex mutex_;  // For changes of the next three.
   std::atomic<uint64_t> held_ = 0;
-  uint64_t freed_ = 0;  // By the node, and not yet taken back.
+  uint64_t freed_ = 0;        // By the node, and not yet taken back.
+  uint64_t free_before_ = 0;  // It last freed some. That room is not its own to take.
   std::atomic<uint64_t> wanted_ = 0;
-  // What the node leaves free beside the file, since other programs may need a little.
+  // What the node leaves free while it has the file, since etcd and other nodes may need that.
   std::atomic<uint64_t> margin_ = 0;
-  std::atomic<bool> is_near_full_ = false;
+  std::atomic<bool> may_run_short_ = false;
   int measures_without_room_ = 0;  // In a row. Only for the loop.
 };
 

@@ -96,6 +96,24 @@ TEST_F(BallastTest, LendsItsRoomToOneMergeAfterAnotherBesideAProgramThatNeverSto
   }
 }
 
+// Nodes that share the disk would lose the room that they are using.
+TEST(Ballast, IsNotMadeOnADiskThatIsNearlyFull) {
+  Rig rig;
+  sim::Drive& drive = rig.node.drive();
+  drive.capacity = drive.UsedBytes() + 7 * kMiB / 2;
+  ASSERT_TRUE(rig.Append(TableId(0), 0, Bytes(2 * kMiB, 't'), Priority::kFlush).ok());
+  rig.world.Run(Pause(5s));
+  EXPECT_GT(drive.capacity - drive.UsedBytes(), 5 * kMiB / 4);
+}
+
+TEST_F(BallastTest, IsSpentBeforeTheNodeTakesRoomThatEtcdMayNeed) {
+  for (uint64_t serial = 10; rig_.store->usage().fullness == Fullness::kRoomy; ++serial) {
+    ASSERT_TRUE(AddTable(serial, 64 * kKiB, Priority::kFlush));
+    RunFor(100ms);
+    ASSERT_GT(DeviceFree(), kMiB / 4 * 3);
+  }
+}
+
 TEST_F(BallastTest, IsFoundAgainAfterARestartOnAFullDisk) {
   rig_.node.LosePower();
   drive_.capacity = drive_.UsedBytes();
