@@ -1,12 +1,14 @@
 """What waits confirm through other nodes, and what they cost other clients."""
 
+import itertools
 import os
 import socket
+from contextlib import suppress
 
 import pytest
 import redis
 
-from harness import Connection, slot_of, wait_until
+from harness import Connection, ReplyError, slot_of, wait_until
 
 
 @pytest.fixture
@@ -37,6 +39,23 @@ def test_wait_covers_a_write_through_another_node(sites):
     with Connection(elsewhere) as connection:
         confirmed = connection.call("WAIT", 1, 2000)
     assert (confirmed, dr.client().call("GET", "b")) in [(0, None), (0, b"paid"), (1, b"paid")]
+
+
+def test_a_wait_does_not_overtake_its_redirected_write(sites):
+    primary, _ = sites
+    primary.wait_mirrored("dr")
+    tries = itertools.count()
+
+    # A node that is slow to hear of the write is not waited for.
+    def is_held():
+        key = f"{{b}}{next(tries)}"
+        owner, _, other = wait_until(lambda: owners(primary), "a log on each node")
+        with Connection(other) as stale, Connection(owner) as fresh, suppress(ReplyError):
+            with suppress(ReplyError):
+                stale.call("SET", key, "paid")
+            return [fresh.call("HARBOR.WAIT", name, 1000) for name in (key, "{b}")] == [0, 1]
+
+    wait_until(is_held)
 
 
 def test_a_half_sent_request_behind_a_wait_times_out(sites):

@@ -20,6 +20,17 @@ struct ReadVisits {
   HARBOR_FIELDS(sender);
 };
 
+struct ExpectWrites {
+  static constexpr std::string_view kMethod = "clients.expect_writes";
+  using Reply = Empty;
+
+  // A client's replies wait for it.
+  static constexpr CallOptions kCall{Priority::kRead, 100ms};
+
+  std::vector<uint64_t> writes;
+  HARBOR_FIELDS(writes);
+};
+
 struct NoteLostWatches {
   static constexpr std::string_view kMethod = "clients.lost_watches";
   using Reply = Empty;
@@ -41,6 +52,11 @@ Task<ListScans::Reply> AskForHistories(const Node& node, Cluster& cluster, NodeI
 
 Task<LastVisits> VisitsAt(const Node& node, ReadVisits request) {
   co_return node.map_readers.VisitsOf(request.sender);
+}
+
+Task<Empty> ExpectAll(ExpectedWrites& expected, ExpectWrites request) {
+  expected.Expect(request.writes);
+  co_return {};
 }
 
 Task<Empty> NoteAll(LostWatches& watches, NoteLostWatches request) {
@@ -68,6 +84,10 @@ void ConnectFellowPorts(Node& node, Cluster& cluster, RpcServer& server) {
   server.Handle<ReadVisits>(std::bind_front(VisitsAt, std::cref(node)));
   node.map_readers.Connect([&cluster](NodeId to, uint64_t sender) {
     return cluster.Call(to, ReadVisits{sender}, kCall);
+  });
+  server.Handle<ExpectWrites>(std::bind_front(ExpectAll, std::ref(node.expected_writes)));
+  node.expected_writes.Connect([&cluster](NodeId to, const std::vector<uint64_t>& writes) {
+    return cluster.Call(to, ExpectWrites{writes}, ExpectWrites::kCall);
   });
   server.Handle<NoteLostWatches>(std::bind_front(NoteAll, std::ref(node.jobs->lost_watches)));
   node.watch_relay.Connect([&cluster](NodeId to, const std::vector<LostWatch>& watches) {

@@ -2,6 +2,7 @@
 
 #include "front/resp/authenticator.h"
 #include "front/resp/counters.h"
+#include "front/resp/expected_writes.h"
 #include "front/resp/map_readers.h"
 #include "front/resp/options.h"
 #include "front/resp/peer_rounds.h"
@@ -102,6 +103,7 @@ class Node {
   PeerRounds peer_rounds{options.await_peer, news};
   PrimarySite primary_site{router, options.find_primary, [this] { view_replies.clear(); }};
   RecentKeys recent_keys;
+  ExpectedWrites expected_writes;
   BegunScans begun_scans{router};
   MapReaders map_readers{router};
   ScanCopies scan_copies{router, begun_scans};

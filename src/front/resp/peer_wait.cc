@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/base/checksum.h"
 #include "core/base/slots.h"
 #include "front/resp/keepers.h"
 
@@ -324,6 +325,8 @@ Task<bool> AwaitKeyAtPeer(Client& client, BytesView key, std::optional<std::stri
   const RefusedWrites::Earlier earlier = refused.Before(arrived, id);
   wait.behind_refusal = earlier.worst != Fate::kRan;
   if (wait.behind_refusal) co_await FailOrFollowWrite(client, id, earlier, expected);
+  const uint64_t write = ExpectedWrites::NameOf(client.Sender(), Crc32c(key));
+  if (!co_await client.node.expected_writes.Await(write, deadline)) co_return false;
   try {
     co_await client.WithLog(slot, [&](auto log) { return AwaitKeyInLog(client, log, wait); });
   } catch (const Rejection& rejection) {

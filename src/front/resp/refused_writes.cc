@@ -37,6 +37,7 @@ RefusedWrites::Fate RefusedWrites::FateOf(std::string_view error) {
 
 void RefusedWrites::Note(LogId log, const Command& command, Args args, Fate fate) {
   if (!command.writes() && !command.writes_on_primary) return;
+  if (observer_) command.ForEachKey(args, [&](BytesView name) { observer_(log, name, fate); });
   std::pair key(log, Fingerprint(command, args));
   if (const auto tried = writes_.find(key);
       fate != Fate::kUnknownScript && tried != writes_.end() && tried->second.before_pause > 0) {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "core/runtime/loop.h"
+#include "front/resp/expected_writes.h"
 #include "front/resp/request_list.h"
 
 namespace harbor::resp {
@@ -22,7 +23,15 @@ class RefusedWrites {
   // kRan for an error that no library retries.
   static Fate FateOf(std::string_view error);
 
-  bool empty() const { return writes_.empty(); }
+  // Is told each key of each write that is noted.
+  using Observer = std::function<void(LogId, BytesView key, Fate)>;
+  void Observe(Observer observer, const ExpectedWrites& expected) {
+    observer_ = std::move(observer);
+    expected_ = &expected;
+  }
+
+  // If so, a write that succeeds is no retry, and need not be noted.
+  bool empty() const { return writes_.empty() && (expected_ == nullptr || expected_->empty()); }
   // These ignore what does not write.
   void Note(LogId log, const Command& command, Args args, Fate fate);
   void Note(LogId log, const RequestList& list, const RequestList::Request& request, Fate fate);
@@ -61,6 +70,8 @@ class RefusedWrites {
   };
 
   std::map<std::pair<LogId, size_t>, Alike> writes_;  // By log and hash.
+  Observer observer_;
+  const ExpectedWrites* expected_ = nullptr;
   bool all_sent_ = true;
   Duration listened_{};
   std::optional<Instant> listening_since_;

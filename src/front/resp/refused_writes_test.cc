@@ -243,6 +243,52 @@ TEST_F(RedirectedWrite, HasAWaitThatHoldsUpNoOtherCaller) {
   EXPECT_THAT(shared.Replies(), testing::MatchesRegex("-ERR an earlier write.* \\$-1"));
 }
 
+class AnnouncedWrite : public SessionTest {
+ protected:
+  AnnouncedWrite() {
+    node().expected_writes.Connect([this](NodeId, const auto& writes) { return Tell(writes); });
+    router.Close(0);
+    router.SetOwner(0, "there");
+    Caller& caller = Connect();
+    EXPECT_EQ(caller.Ask("INCR b"), "");
+    world.RunFor(10ms);
+    EXPECT_THAT(caller.Replies(), HasSubstr("-MOVED"));
+  }
+
+  Task<Empty> Tell(std::vector<uint64_t> writes) {
+    co_await Sleep(10ms);
+    owner.expected_writes.Expect(writes);
+    co_return {};
+  }
+
+  std::string OnceConfirmed() {
+    world.RunFor(1ms);
+    owners_logs.log(0).SetWatermark("dr", owners_logs.log(0).last());
+    return waiter.Replies();
+  }
+
+  FakeRouter owners_logs;
+  Node owner{owners_logs, options};
+  Caller waiter{world, owner};
+};
+
+TEST_F(AnnouncedWrite, IsNotOvertakenByAWaitThatGoesStraightToTheOwner) {
+  waiter.Send("HARBOR.WAIT b 0");
+  world.RunFor(2s);
+  EXPECT_EQ(OnceConfirmed(), "");
+  Caller(world, owner).Ask("INCR b");
+  EXPECT_EQ(waiter.Replies(), "");
+  EXPECT_EQ(OnceConfirmed(), ":1");
+}
+
+TEST_F(AnnouncedWrite, HoldsUpNoOtherKeyAndNoneForLongIfItNeverComes) {
+  waiter.Send("HARBOR.WAIT {b}other 0");
+  EXPECT_EQ(OnceConfirmed(), ":1");
+  waiter.Send("HARBOR.WAIT b 0");
+  world.RunFor(ExpectedWrites::kLifetime);
+  EXPECT_EQ(OnceConfirmed(), ":1");
+}
+
 // In both, the caller has not awaited its write, and the library has yet to send it again.
 using OpenBug = SessionTest;
 
@@ -256,13 +302,13 @@ TEST_F(OpenBug, AnotherCallersLikeScriptPassesForTheRetryOfAnUnknownOne) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(reply, kFails), "\":1\"");
 }
 
-TEST_F(OpenBug, AWaitOvertakesARedirectedWriteWhoseRetryTakesOverASecond) {
+TEST_F(OpenBug, AWaitOvertakesARedirectedWriteWhoseRetryTakesLong) {
   Caller& caller = Connect();
   router.Close(0);
   router.SetOwner(0, "there");
   ASSERT_THAT(caller.Ask("INCR b"), HasSubstr("-MOVED"));
   caller.Send("HARBOR.WAIT b 50");
-  world.RunFor(1100ms);
+  world.RunFor(ExpectedWrites::kLifetime);
   ASSERT_THAT(caller.Replies(), HasSubstr("-MOVED"));
 
   // A new connection stands for the one to the new owner.

@@ -1,5 +1,7 @@
 #include "front/resp/session.h"
 
+#include "core/base/checksum.h"
+
 namespace harbor::resp {
 namespace {
 
@@ -55,6 +57,8 @@ Session::Session(Node& node, std::string address, std::function<void()> wake,
                 wake_();
               }} {
   client_.Reset();
+  pipeline_.refused_writes().Observe(std::bind_front(&Session::NoteWrite, this),
+                                     node.expected_writes);
   last_wait_.Set(Done{});
   node_.clients[client_.id] = &client_;
 }
@@ -93,6 +97,7 @@ void Session::Feed(BytesView bytes, Instant kept_until) {
 }
 
 Bytes Session::TakeOutput() {
+  if (is_announcing_) return {};
   sending_bytes_ = output_.size();
   return std::exchange(output_, {});
 }
@@ -111,6 +116,29 @@ void Session::Step() {
   }
   if (lone_ && !lone_->started && pipeline_.queues_idle()) StartLone();
   pipeline_.refused_writes().SetListening(!parser_.within_request());
+  if (!redirected_.empty() && !std::exchange(is_announcing_, true))
+    scope_.Spawn(AnnounceRedirected());
+}
+
+void Session::NoteWrite(LogId log, BytesView key, RefusedWrites::Fate fate) {
+  constexpr size_t kMostAnnounced = 4096;
+  ExpectedWrites& expected = node_.expected_writes;
+  const uint64_t write = ExpectedWrites::NameOf(client_.Sender(), Crc32c(key));
+  const bool is_redirected = fate == RefusedWrites::Fate::kRedirected;
+  if (is_redirected || fate == RefusedWrites::Fate::kRan) expected.NoteAnswered(write);
+  if (!is_redirected || !expected.is_connected() || client_.confirms ||
+      !node_.view().settings.TakesWrites())
+    return;
+  std::vector<uint64_t>& writes = redirected_[node_.view().OwnerOf(log).node];
+  if (writes.size() < kMostAnnounced) writes.push_back(write);
+}
+
+Task<> Session::AnnounceRedirected() {
+  while (!redirected_.empty()) {
+    co_await node_.expected_writes.Announce(std::exchange(redirected_, {}));
+  }
+  is_announcing_ = false;
+  wake_();
 }
 
 void Session::Advance() {
@@ -152,7 +180,7 @@ size_t Session::IntakeRoom() const {
 
 bool Session::MayTakeRequests() {
   if (out_of_input_ || lone_ || client_.quitting || pipeline_.broken()) return false;
-  if (pipeline_.blocked()) return false;
+  if (pipeline_.blocked() || is_announcing_) return false;
   if (pipeline_bytes_ >= kPipelineBytes || output_.size() >= OutputRoom()) return false;
   if (IntakeRoom() == 0) return false;
   if (awaits_peer()) return account_.MayHoldForLong();

@@ -42,7 +42,7 @@ class Session {
   bool killed() const { return killed_; }
   bool logged_in() const { return client_.access != Access::kNone; }
   // It has nothing to do until the client sends more.
-  bool idle() const { return out_of_input_ && pipeline_.empty() && !lone_; }
+  bool idle() const { return out_of_input_ && pipeline_.empty() && !lone_ && !is_announcing_; }
   HeldInput held() const { return out_of_input_ ? pipeline_.held() : HeldInput{}; }
   // A command that may wait for ever is running.
   bool blocked() const {
@@ -80,6 +80,8 @@ class Session {
   void StartWait(const Command& command, Args args);
   Task<> RunWait(const Command& command, std::vector<Bytes> args, std::optional<Bytes>& late_reply);
   Task<Bytes> Answer(const Command& command, const std::vector<Bytes>& words);
+  void NoteWrite(LogId log, BytesView key, RefusedWrites::Fate fate);
+  Task<> AnnounceRedirected();
   void Advance();
   void UpdateAccount();
   size_t InputBytes() const;
@@ -101,6 +103,9 @@ class Session {
   bool input_ended_ = false;
   bool killed_ = false;
   bool quits_soon_ = false;
+  // No reply leaves until their owners have been told. See ExpectedWrites.
+  std::map<NodeId, std::vector<uint64_t>> redirected_;
+  bool is_announcing_ = false;
   Future<> last_wait_;
   Scope scope_;
 };
