@@ -25,6 +25,8 @@ constexpr Duration kLookInterval = 500ms;
 constexpr Duration kAskAgainInterval = 5s;
 // A source that is lost must not keep its standby from being read.
 constexpr Duration kLongestSilenceInArrears = 5s;
+// Nor must one that answers and cannot ship.
+constexpr Duration kLongestUnfedInArrears = 1min;
 
 using Answers = Poll<std::string, Recalled>;
 
@@ -327,12 +329,18 @@ Task<> HeedLateWitnesses(OpenLog& open_log, PeerLinks& links, std::function<bool
 }
 
 Task<> SeeArrearsThrough(OpenLog& open_log, PeerLinks& links) {
-  while (true) {
-    const Position before = open_log.entries.last();
+  Position seen = open_log.entries.last();
+  for (Instant fed_at = Now(); Now() < fed_at + kLongestUnfedInArrears;) {
     co_await Sleep(kPatience);
     if (!open_log.IsInArrears()) break;
-    if (open_log.entries.last() != before || co_await SourceWillShipMore(open_log, links)) continue;
-    if (open_log.entries.last() == before) break;
+    const auto is_fed = [&] { return open_log.entries.last() != seen; };
+    const bool expects_more = is_fed() || co_await SourceWillShipMore(open_log, links);
+    if (is_fed()) {
+      seen = open_log.entries.last();
+      fed_at = Now();
+    } else if (!expects_more) {
+      break;
+    }
   }
   std::ignore = co_await Try(open_log.EndArrears());
 }

@@ -51,7 +51,7 @@ Task<Recollection> AskPeersAbout(Cluster& cluster, PeerLinks& links, LogId log,
 Task<> HeedLateWitnesses(OpenLog& open_log, PeerLinks& links, std::function<bool()> has_fork);
 
 // A standby is not read while it lacks what it may once have confirmed, unless its source is silent
-// or will not ship that. Returns once the log is read again.
+// or does not ship that. Returns once the log is read again.
 Task<> SeeArrearsThrough(OpenLog& open_log, PeerLinks& links);
 
 }  // namespace harbor
