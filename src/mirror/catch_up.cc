@@ -1,5 +1,7 @@
 #include "mirror/catch_up.h"
 
+#include <algorithm>
+
 namespace harbor {
 
 Added<CatchUpGoal> GoalFor(const OpenLog& open_log, const Peer& peer, Position end) {
@@ -21,6 +23,18 @@ bool IsRefilling(const OpenLog& open_log) {
   if (!state.accepted_end || !state.settings.TakesEntries()) return false;
   const Position goal = state.catch_up ? state.catch_up->end.position : 0;
   return goal <= *state.accepted_end || goal > open_log.entries.last();
+}
+
+Added<CatchUpGoal> GoalToMeet(const OpenLog& open_log) {
+  const DirectoryState& state = open_log.state();
+  const Settings& own = state.settings;
+  if (!IsRefilling(open_log) || !own.awaited) return state.catch_up;
+  const auto is_another = [&own](const AwaitedPeers::Entry& peer) {
+    return peer.since && peer.name != own.name;
+  };
+  const bool has_goal = state.catch_up && state.catch_up->end.position >= *state.accepted_end;
+  if (has_goal || std::ranges::none_of(own.awaited->peers, is_another)) return state.catch_up;
+  return CatchUpGoal{{own.followed}, {UINT64_MAX}};
 }
 
 bool NeedsGoal(const OpenLog& open_log, const Added<CatchUpGoal>& goal, bool wants_any) {

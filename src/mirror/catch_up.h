@@ -18,6 +18,10 @@ bool IsNewGoal(const Added<CatchUpGoal>& goal, const Added<CatchUpGoal>& stored,
 // Whether a sink has accepted a loss, and has reached no goal that lies beyond it.
 bool IsRefilling(const OpenLog& open_log);
 
+// For `promote`. A log that has accepted a loss, and has had no goal since, cannot know what it
+// lacks. If another standby may have that, its goal is out of reach.
+Added<CatchUpGoal> GoalToMeet(const OpenLog& open_log);
+
 // Whether a sink must store the goal of a probe before it answers. One that `wants_any` takes
 // another of the same ruling.
 bool NeedsGoal(const OpenLog& open_log, const Added<CatchUpGoal>& goal, bool wants_any);

@@ -10,6 +10,7 @@
 #include "log/owner/lending.h"
 #include "mirror/admission.h"
 #include "mirror/awaited_word.h"
+#include "mirror/catch_up.h"
 #include "mirror/loss_notice.h"
 #include "mirror/peer_addresses.h"
 #include "mirror/peer_landing.h"
@@ -263,7 +264,7 @@ Task<LogDescription> Describe(OpenLog& open_log, DescribeLog request) {
                            .widening = state.widening,
                            .seed = state.seed,
                            .date_ms = open_log.context.cluster.clock().Civil(),
-                           .catch_up = state.catch_up,
+                           .catch_up = GoalToMeet(open_log),
                            .time = open_log.context.cluster.clock().Read()};
 }
 

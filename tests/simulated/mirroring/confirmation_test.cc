@@ -21,8 +21,8 @@ using Fate = Scenario::Fate;
 constexpr LogId kLog = Scenario::kLog;
 constexpr LogId kFirstStream{kFirstLandingStream};
 
-Plan QuietPair() {
-  Plan plan = MakePlan();
+Plan QuietPair(Topology topology = Topology::kPair) {
+  Plan plan = MakePlan(topology);
   plan.sites[1].nodes = 12;
   plan.options.open_log.heartbeat_interval = 24h;
   plan.options.open_log.extent_bytes = kMiB;
@@ -31,7 +31,7 @@ Plan QuietPair() {
 
 class Confirmation : public testing::Test {
  protected:
-  Confirmation() {
+  explicit Confirmation(Plan plan = QuietPair()) : scenario_(std::move(plan)) {
     while (LandedOf(5) < 5) {
     }
     scenario_.RunFor(2s);
@@ -87,7 +87,7 @@ class Confirmation : public testing::Test {
     EXPECT_EQ(scenario_.Watermark(), std::nullopt);
   }
 
-  Scenario scenario_{QuietPair()};
+  Scenario scenario_;
   Operator user_{scenario_};
   Site& primary_ = scenario_.primary();
   Site& dr_ = scenario_.dr();
@@ -192,6 +192,26 @@ TEST_F(Confirmation, AStandbyThatIsGettingLostEntriesAgainNeedsForce) {
   dr_.Boot(scenario_.Owner(dr_));
   scenario_.RunFor(10s);
   EXPECT_EQ(objection(), "") << "now it only lags";
+}
+
+class ConfirmationByTwo : public Confirmation {
+ protected:
+  ConfirmationByTwo() : Confirmation(QuietPair(Topology::kFanOut)) {}
+};
+
+TEST_F(ConfirmationByTwo, OneThatAcceptsALossWhileCutOffNeedsForce) {
+  scenario_.monitor().ExcuseWatermarks(true);
+  dr_.ledger(kLog).AllowGoingBack();
+  dr_.Boot(scenario_.Owner(dr_));
+  const Position confirmed = scenario_.Write();
+  scenario_.AwaitWatermark(confirmed);
+  scenario_.RunFor(2s);
+  scenario_.world().fabric().Cut("primary", "dr");
+  scenario_.intercept = [](const Message& message) { return Fate{.lost = ShipsEntries(message)}; };
+  LoseEndOf(kLog);
+  ASSERT_LT(*Accept(scenario_, dr_, kLog, AcceptedLoss::kTail), confirmed);
+  Console console(dr_);
+  EXPECT_NE(scenario_.Attempt(Promote(console, {.dry_run = true}))->may_lack, "");
 }
 
 TEST(IdleRelay, ShowsNoWatermarkThatAConsistentPromotionHasDropped) {
