@@ -28,6 +28,7 @@ Those 4 were not traced. They may have begun just before, while a node still ran
 1. One of several alike scans from a host takes another's error. `OpenBugOfScans.OneThatStartsAgainTakesTheErrorOfAnotherThatIsAlike` is expected to fail. At most three get one.
 2. The scan's map is outdated, but its host has read a newer one. An old connection gets one error, and a new one none. `OpenBugOfScans.AnothersNewMapHidesAnOutdatedOne` is expected to fail.
 3. The evidence is gone. A node that may have given out a map has restarted, so the scan fails at most once. Or the host has read a newer map and the counts are off too: a node restarted together with the one that had its copy, has seen 4,096 starts since, or earlier had alike scans that skipped the other node. Or the scan has run for over an hour.
+4. The scanner took its list of nodes from no slot map, so only the counts guard it. `OpenBug.TheSecondOfTwoScansFromAnOutdatedSlotMapHearsOfNoMove` and `OpenBugOfScans.AnEarlierRunThatSkippedANodeHidesAnOvertakenOne` are expected to fail.
 
 **No complete fix exists for 1 and 2** that keeps three things: a node has one address, a scan of a quiet cluster returns each key once, and a client that starts again gets through in the end.
 

@@ -175,9 +175,13 @@ def test_a_replaced_primary_that_kept_a_replica_is_not_closed(target, servers):
     wait_until(lambda: all(trace in call(server, "INFO", "commandstats")
                            for trace in (b"cmdstat_subscribe", b"cmdstat_publish")
                            for server in (source.leader, kept)))
-    wait_until(lambda: succeeds(source.sentinel, "SENTINEL", "FAILOVER", "main"))
-    wait_until(lambda: call(source.sentinel, "SENTINEL", "GET-MASTER-ADDR-BY-NAME", "main")
-               == source.replica.encode().split(b":"))
+
+    def has_promoted():
+        succeeds(source.sentinel, "SENTINEL", "FAILOVER", "main")  # It is refused while one runs.
+        named = call(source.sentinel, "SENTINEL", "GET-MASTER-ADDR-BY-NAME", "main")
+        return named == source.replica.encode().split(b":")
+
+    wait_until(has_promoted)
     servers.kill(source.sentinel)
     target.launch(source.leader, *CUTOVER)
     target.wait_for("out of touch with its Sentinels")

@@ -162,6 +162,14 @@ TEST_F(OpenBugOfScans, AnothersNewMapHidesAnOutdatedOne) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
 }
 
+TEST_F(OpenBugOfScans, AnEarlierRunThatSkippedANodeHidesAnOvertakenOne) {
+  ASSERT_FALSE(IsRefusedHere());
+  ScanThere();
+  SwapLogs();
+  const bool is_refused = IsRefusedHere();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
+}
+
 TEST_F(OpenBugOfScans, OneThatStartsAgainTakesTheErrorOfAnotherThatIsAlike) {
   ScanThere();
   ScanThere();

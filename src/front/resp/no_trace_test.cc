@@ -37,6 +37,19 @@ TEST_F(OpenBug, ACommandThatIsSentAgainTakesEffectTwice) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, ":1"), ":2");
 }
 
+TEST_F(OpenBug, TheSecondOfTwoScansFromAnOutdatedSlotMapHearsOfNoMove) {
+  const auto refused = StartsWith("-ERR logs are moving");
+  Caller& shared = Connect();
+  shared.Ask("SET a 1");
+  world.RunFor(1s);
+  router.Close(1);
+  router.SetOwner(1, "there");
+  world.RunFor(1min);
+  ASSERT_THAT(shared.Ask("SCAN 0"), refused);
+  const std::string second = shared.Ask("SCAN 0");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(second, refused), "*2 $1 0 *0");
+}
+
 // This copy has dropped nothing, as at the site that was promoted.
 TEST_F(OpenBug, AReaderOfTheLogThatReconnectsWithNoTokenGoesOnAcrossAFork) {
   Caller& reader = Connect();
