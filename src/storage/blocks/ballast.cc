@@ -85,9 +85,14 @@ uint64_t Ballast::FreeBytes() {
 }
 
 void Ballast::LendIfShort(uint64_t bytes) {
-  if (bytes == 0 || disk_->FreeBytes() >= margin_ + bytes) return;
+  if (bytes == 0) return;
+  const uint64_t free = disk_->FreeBytes();
+  if (free >= margin_ + bytes) return;
   const std::lock_guard lock(mutex_);
-  Resize(Beyond(held_, bytes));
+  // If it is being spent while nothing takes the free room, Harbor itself is filling the disk.
+  const bool is_needless = free > margin_ / 4 && held_ < wanted_ / 8 * 7;
+  if (is_needless) wanted_ = 0;
+  Resize(is_needless ? 0 : Beyond(held_, bytes));
 }
 
 void Ballast::WithRoom(uint64_t bytes, const std::function<void()>& change) {

@@ -16,6 +16,7 @@ namespace harbor {
 // Invariant: its room is never left free for another program. Near a full disk each of the node's
 // writes cuts off just what it needs, and what the node removes goes back to the file. The one
 // exception is a sixth of it, for etcd and the node's small files, once the device has no room.
+// A node that fills the disk by itself gives the file up, until two reserves are free again.
 class Ballast final : public Disk, public std::enable_shared_from_this<Ballast> {
  public:
   explicit Ballast(std::shared_ptr<Disk> disk) : disk_(std::move(disk)) {}
