@@ -13,7 +13,7 @@ namespace harbor {
 // A disk with a file that holds part of the reserve, so that another program cannot take the room
 // that deletes and their compaction need. The file counts as free space.
 //
-// Invariant: its room is never left free for another program. Near a full disk each of the node's
+// Invariant: its room is free only while it changes hands. Near a full disk each of the node's
 // writes cuts off just what it needs, and what the node removes goes back to the file. The one
 // exception is a sixth of it, for etcd and the node's small files, once the device has no room.
 // A node that fills the disk by itself gives the file up, until two reserves are free again.
