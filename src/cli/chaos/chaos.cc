@@ -311,7 +311,10 @@ class Chaos {
       const std::string& yielding = (back ? standby_ : source_)->name();
       pair_.Note("cut the link, promote " + rising + ", and heal the link");
       pair_.OnFolder({"link", "--cut"});
-      pair_.OnCluster(rising, {"promote", "--yes"});
+      std::vector<std::string> promote = {"promote", "--yes"};
+      // A deposed site may not have heard yet that its successor waits for it.
+      if (back) promote.emplace_back("--force");
+      pair_.OnCluster(rising, promote);
       pair_.OnFolder({"link", "--heal"});
       Retry(options_.patience, [&] {
         if (pair_.Status(yielding)["role"] == "deposed") return;
