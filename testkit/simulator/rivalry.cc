@@ -116,11 +116,19 @@ void Rivalry::PromoteTwo() {
   Promote(far);
   // Clocks may disagree on which was later. Once links heal, both may follow the winner.
   const bool far_leads = far.view().settings.followed.Supersedes(dr_.view().settings.followed);
+  const auto measured_from = [](Site& site) {
+    const Settings own = site.view().settings;
+    return own.reign_starts ? own.reign_starts->front().then.measured_from : own.followed.stamp;
+  };
+  const bool is_guessed = measured_from(dr_) != measured_from(far);
   Churn();
   Site& leader = far_leads ? far : dr_;
   Site& other = far_leads ? dr_ : far;
   AwaitDeposed(primary_);
   AwaitDeposed(other);
+  // Only a guess may stop the winner too. The operator then chooses.
+  const auto has_stopped = [&leader] { return !leader.view().settings.TakesWrites(); };
+  if (is_guessed && deployment_.RunUntil(has_stopped, 30s)) Promote(leader);
   Rejoin(other, leader);
   Rejoin(primary_, leader);
   SettleOn(leader);
