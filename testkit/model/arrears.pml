@@ -6,7 +6,9 @@
  * Each of these weakenings must fail:
  *   NO_ARREARS   a source that knows no watermark vouches for the standby
  *   MUTE_HEIR    a source does not answer until its log is open, and the standby gives up
- *   UNSTORED     the standby's next owner does not know what is owed, or a timer ends the wait
+ *   UNSTORED     the standby's next owner does not know what is owed
+ *
+ * Not modelled: the program also ends the wait after a minute with no entry, which allows a short read.
  */
 
 #define MOST 3

@@ -30,6 +30,7 @@ def test_a_standbys_nodes_at_other_addresses_get_nothing_until_they_are_named(
     east, west = (
         init_site(name, "--role", role, "--code", "3x", "--nodes", nodes, "--logs", 1).start_all()
         for name, role, nodes in (("east", "primary", 3), ("west", "standby", size)))
+    west.wait_all_up()
     east.run("certs", "trust", "west", west.dir / "west-tls/ca.crt")
     west.run("certs", "trust", "east", east.dir / "east-tls/ca.crt")
     east.run("peer", "add", "west", *addresses_told_last(west))
