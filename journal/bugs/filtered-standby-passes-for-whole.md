@@ -6,7 +6,7 @@
 
 **Cause** [An earlier fix](status-says-a-filtered-copy-would-lose-nothing.md) covered only the source's report.
 
-**Fix** Each log reports its prefixes. The screen, the JSON and the dashboard show them.
+**Fix** Each log reports its prefixes. The screen, the JSON and the dashboard show them. `export` and `backup restore` name the filter too.
 
 **Test** `ReportTest.AFilteredStandbySaysWhichKeysItLacks`. Only the tester's script was seen to fail.
 

@@ -6,7 +6,7 @@
 
 **Cause** Only the first log's owner drops branches, and 0.4.0 has no such task.
 
-**Fix** The first owner with a ceiling of 3 does, or else the first such node.
+**Fix** The first owner with a ceiling of 3 does, or else the first such node. The same node ends the pause of a killed switchover, which had the same flaw.
 
 **Test** None in the project, whose programs of the level below had the task. The tester's script uses the real 0.4.0.
 

@@ -53,7 +53,7 @@ Task<> KeepEndingAbandonedPauses(Cluster& cluster) {
     const Settings paused = cluster.settings();
     for (const Instant due = Now() + kAbandonedAfter; cluster.settings().version == paused.version;
          co_await Sleep(kRetryPause)) {
-      if (Now() < due || cluster.view().OwnerOf(LogId{}).node != cluster.self()) continue;
+      if (Now() < due || !IsInCharge(cluster)) continue;
       std::ignore = co_await Try(Resume(cluster, paused));
     }
   }

@@ -26,22 +26,6 @@ constexpr size_t kLogsAtOnce = 128;
 // Branches are small if they hold less than this part of the disks' reserves.
 constexpr uint64_t kSmallDivisor = 8;
 
-bool CanShed(const Member& member) {
-  return member.Alive() && member.ceiling >= FormatLevel::kSafeguards;
-}
-
-// The first log's owner that can, or else the first node. No harm is done if two nodes think so.
-bool IsInCharge(const Cluster& cluster) {
-  for (uint32_t log = 0; log < cluster.settings().logs; ++log) {
-    const Member* owner = cluster.view().Find(cluster.view().OwnerOf(LogId{log}).node);
-    if (owner != nullptr && CanShed(*owner)) return owner->id() == cluster.self();
-  }
-  for (const auto& [id, member] : cluster.view().members) {
-    if (CanShed(member)) return id == cluster.self();
-  }
-  return false;
-}
-
 GiveWay StepThatTakes(const Branch& branch) {
   if (branch.stage == Stage::kClosing) return GiveWay::kNothing;
   return branch.stage == Stage::kOpen ? GiveWay::kOpenBranches : GiveWay::kAllThatIsSpare;

@@ -30,7 +30,7 @@ def test_status_names_etcds_alarm_and_its_silent_member(init_site):
     assert alarm["severity"] == "critical" and "NOSPACE" in alarm["problem"]
 
 
-def test_a_filtered_copy_is_never_said_to_hold_everything(init_site):
+def test_a_filtered_copy_is_never_said_to_hold_everything(init_site, tmp_path):
     shape = ("--nodes", 3, "--logs", 1, "--code", "3x")
     west = init_site("west", "--role", "standby", *shape).start_all()
     east = init_site("east", "--role", "primary", *shape).start_all()
@@ -44,6 +44,11 @@ def test_a_filtered_copy_is_never_said_to_hold_everything(init_site):
     verify = ("verify", "--peer", "west", *other)
     assert '["pay:"]' in east.run(*verify).stdout
     assert json.loads(east.run(*verify, "--json").stdout)["prefixes"] == ["pay:"]
+    assert "every key that does not start with pay:" in west.run("status").stdout
+    assert '"pay:"' in west.run("export", "--rdb", tmp_path / "dump.rdb").stdout
+    west.run("backup", "run", "--to", tmp_path / "backup")
+    new = init_site("new", "--role", "standby", *shape).start_all()
+    assert '"pay:"' in new.run("backup", "restore", "--from", tmp_path / "backup").stdout
 
     east.run("peer", "set", "west", "--all-keys")
     wait_until(lambda: "outside its earlier filter" in east.run("status").stdout, "the loss")

@@ -9,6 +9,7 @@
 #include "cli/objects/folder_store.h"
 #include "cli/objects/s3_store.h"
 #include "cli/verbs/admin.h"
+#include "cli/verbs/filtered_copy.h"
 #include "cli/verbs/past_time.h"
 #include "cli/verbs/verb.h"
 #include "core/runtime/promise.h"
@@ -377,6 +378,9 @@ class BackupRestore : public BackupVerb {
       fmt::print("{} is a primary, with the data that {} had at {}{}.\n", name, point.source.name,
                  Rfc3339Text(point.date_ms),
                  point.is_one_moment ? "" : ", and all later entries that were stored");
+      // The restore has succeeded, whatever this finds.
+      if (auto held = admin.Run(Try(FilterBeforePromotion(admin.site()))); held.ok())
+        SayIfFiltered(*held);
       fmt::print(
           "A key whose deadline has come since then gives an error, until you choose:\n"
           "  harbor settle-outage -c {0} --yes              # it expires\n"

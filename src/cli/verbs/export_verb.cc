@@ -2,6 +2,7 @@
 #include "cli/operate/key_source.h"
 #include "cli/operate/one_moment.h"
 #include "cli/verbs/admin.h"
+#include "cli/verbs/filtered_copy.h"
 #include "cli/verbs/interrupts.h"
 #include "cli/verbs/past_time.h"
 #include "cli/verbs/verb.h"
@@ -56,16 +57,19 @@ class ExportVerb : public Verb {
                                                           : kNew);
     CatchInterrupts();
     PastMoment moment;
+    Filter held;
     if (before_reseed_) {
       moment.date_ms = admin.Run(WriteOldCopy(admin.site(), file));
     } else {
       moment = admin.Run(ChooseMoment(admin.site(), time));
+      held = admin.Run(HeldFilter(admin.site()));
       admin.Run(Write(admin.site(), moment, file));
     }
     file.Finish();
     fmt::print("{} has {} of {} as of {}, in {}.\n", rdb_path_,
                CountText(file.keys(), "key", "keys"), admin.config().name(),
                TimeText(moment.date_ms), SizeText(file.size()));
+    SayIfFiltered(held);
     return kExitSuccess;
   }
 

@@ -8,6 +8,7 @@
 #include "cli/operate/rivals.h"
 #include "cli/operate/switchover.h"
 #include "cli/verbs/export_file.h"
+#include "cli/verbs/filtered_copy.h"
 #include "cli/verbs/filtered_trust.h"
 #include "cli/verbs/other_cluster.h"
 #include "front/config/tls_folder.h"
@@ -168,10 +169,7 @@ class PromoteVerb : public Verb {
                  std::ranges::any_of(promotion.logs, is_empty) ? "other " : "",
                  all_known ? "" : "known ", TimeText(promotion.complete_ms));
     }
-    if (!promotion.filter.prefixes.empty()) {
-      fmt::print("This is a filtered copy: it holds only keys that start with {:?}.\n",
-                 fmt::join(promotion.filter.prefixes, " or "));
-    }
+    SayIfFiltered(promotion.filter);
     if (promotion.was_primary) {
       if (promotion.exported > 0) PrintExported(promotion);
       fmt::print("{} is already the primary.\n", name);

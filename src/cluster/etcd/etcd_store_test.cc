@@ -128,25 +128,25 @@ TEST_F(OneMember, ReadsOfThePastShareCallsAndFailOnlyByThemselves) {
   EtcdGateway gateway(loop_, credentials_, etcd_.endpoints());
   PastReader past(gateway);
   // A write follows each answer, so only answers of one call show the same present revision.
-  const auto count_calls = [&](size_t compacted) -> Task<size_t> {
+  const auto count_calls = [&](size_t compacted) {
     Gather<MetaStore::Changes> reads;
     for (size_t i = 0; i < revisions.size(); ++i) {
       reads.Add(i, past.Read("a", revisions[i]));
     }
     std::set<Revision> presents;
-    while (auto read = co_await reads.Next()) {
+    while (auto read = loop_.Run(reads.Next())) {
       EXPECT_EQ(read->result.Is(Fault::kInvalid), read->tag < compacted);
       if (read->tag < compacted) continue;
       EXPECT_EQ(read->result->records.at(0).revision, revisions[read->tag]);
       presents.insert(read->result->through);
-      co_await Insist({.put = {{"b", ""}}});
+      Put("b", "");
     }
-    co_return presents.size();
+    return presents.size();
   };
-  EXPECT_LE(loop_.Run(count_calls(0)), 2);
+  EXPECT_LE(count_calls(0), 2);
   loop_.Run(gateway.Post(EtcdGateway::Kind::kWrite, "/v3/kv/compaction",
                          fmt::format(R"({{"revision":{}}})", revisions[5])));
-  loop_.Run(count_calls(5));
+  count_calls(5);
 }
 
 TEST_F(OneMember, OutOfSpaceItRefusesWritesWithTheCauseAndAnswersReads) {

@@ -59,9 +59,8 @@ TEST(Reseed, KeepsTheOldCopyIfAnotherSourceFillsItWithLess) {
   ASSERT_TRUE(crowd.Run(crowd.Rejoin(dr, scenario.primary(), /*reseed=*/true)).ok());
   CutPower(AllOf(scenario.primary()));
   ASSERT_TRUE(crowd.Run(crowd.Promote(far, /*force=*/true)).ok());
-  *crowd.Run([&](Command& command) -> Task<> {
-    co_await AddPeer(command.Open(far), far.PeerFor("dr"), /*force=*/true);
-  });
+  harbor::Site console = Pasts::Console(far);
+  *scenario.Attempt(AddPeer(console, far.PeerFor("dr"), /*force=*/true));
   *crowd.Run(crowd.Rejoin(dr, far, /*reseed=*/true));
   const Position last = scenario.Status(far).last;
   scenario.Await("the copy", [&] { return scenario.Status(dr).last >= last; });
