@@ -6,10 +6,10 @@
 
 **Cause** Any whole copy counted as its replacement.
 
-**Fix** `Supplants` compares the two. The new copy must have the old one's last entry, or be of the reign that deposed the old one's writer, with no accepted loss. So a primary can drop it too. The new test then showed that a second reseed replaced the branch, so that compares them as well.
+**Fix** `Supplants` compares the two. The new copy must have the old one's last entry, or a term of the reign against which the reseed exported its fork, with no accepted loss. So a primary can drop it too. The new test then showed that a second reseed replaced the branch, so that is refused before it changes anything.
 
-**Rejected** Storing the source's reign in the branch. That is exact, but would have to wait for level 3.
+**Wrong guess** At first nothing was stored, and any reign of the next era counted as the deposed primary's successor. An attacking model broke that both ways within ten minutes: with a rival of the same era, and with a switchover before the reseed. The branch now stores the source's stamp.
 
 **Test** `Reseed.KeepsTheOldCopyIfAnotherSourceFillsItWithLess`, and `DropsTheOldCopyThoughASwitchoverFollowsAtOnce`. Only the tester's scripts were seen to fail.
 
-**Cost** After the reseed of a forked standby or of an unrelated cluster, the branch stays until an operator drops it or the disks need its room. Meanwhile another reseed keeps no copy of its own.
+**Cost** One field at level 3. The branch stays after an accepted loss, the reseed of an unrelated cluster, or that of a fork before `upgrade finalize`. It then goes when an operator drops it, or the disks need its room.

@@ -212,9 +212,12 @@ bool Supplants(const LogDescription& log, const LogDescription& old) {
   };
   if (was.founder != now.founder || std::ranges::any_of(log.history.terms, follows_loss))
     return false;
-  if (was.era == now.era) return log.history.At(end) == nullptr && was.stamp == now.stamp;
-  // A primary's own fork was exported against the reign that deposed it.
-  return was.tags.empty() && now.era == was.era + 1;
+  if (was.stamp == now.stamp) return log.history.At(end) == nullptr;
+  // Its fork was exported against the reign that ended it.
+  const Branch* branch = log.settings.branches.Named(kOldCopyBranch);
+  if (branch == nullptr || !branch->source_stamp || *branch->source_stamp == was.stamp)
+    return false;
+  return std::ranges::count(log.history.terms, *branch->source_stamp, &Term::stamp) > 0;
 }
 
 bool HoldsACopy(const LogDescription& log) { return log.whole && log.end.position > 0; }

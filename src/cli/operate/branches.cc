@@ -28,9 +28,11 @@ Task<Branch> Record(Site& site, const BranchOrder& order) {
   co_await site.Update([&](Settings& settings) {
     const Branch* named = settings.branches.Named(order.name);
     if (added && named != nullptr && Pack(*named) == Pack(*added)) return;
-    added = settings.branches.Add(
-        {.name = order.name, .moment_ms = order.moment.date_ms, .port_offset = order.port_offset},
-        settings.logs);
+    added = settings.branches.Add({.name = order.name,
+                                   .moment_ms = order.moment.date_ms,
+                                   .port_offset = order.port_offset,
+                                   .source_stamp = order.source_stamp},
+                                  settings.logs);
   });
   co_return added.value();
 }

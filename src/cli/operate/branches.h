@@ -12,6 +12,7 @@ struct BranchOrder {
   PastMoment moment;
   uint16_t port_offset = 0;  // With 0 it gets no ports.
   std::function<void(uint64_t entries_left)> progress;
+  Added<uint64_t> source_stamp;  // As in Branch.
 };
 
 // Throws kNoSpace if the site, as last refreshed, has too little.

@@ -120,7 +120,10 @@ Task<> Yield(RoleChange& change, Site& primary, const Settings& leader, bool res
          "{} is empty, so nothing tells which keys it may get; use `harbor peer add`", site.name());
   }
   co_await CheckServes(primary, theirs);
-  if (reseed) co_await CheckCanSeed(site, ours, primary);
+  if (reseed) {
+    co_await CheckCanSeed(site, ours, primary);
+    co_await CheckMayReplaceOldCopy(site, ours);
+  }
   for (size_t log = 0; log < ours.size() && !reseed; ++log) {
     CheckCanGoBack(FindFork(log, ours[log], theirs[log]));
   }
@@ -230,8 +233,10 @@ Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed, bool 
   if (reseed) {
     co_await change.Check();
     if (HasCopyToKeep(change.settings(), ours)) {
+      // Its seed may only just have ended.
+      co_await CheckMayReplaceOldCopy(site, ours);
       co_await DropUnfinishedSeeds(change, primary, leader, forked);
-      rejoined.why_no_old_copy = co_await KeepOldCopy(site);
+      rejoined.why_no_old_copy = co_await KeepOldCopy(site, LatestReign(theirs));
     }
     co_await CheckReaches(primary, site);
     // Being deposed, this cluster makes no new claim until it has been emptied.

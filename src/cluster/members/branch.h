@@ -48,6 +48,9 @@ struct Branch {
   Stage stage = Stage::kPinning;
   WallMs moment_ms = 0;      // The date of the state that it began with.
   uint16_t port_offset = 0;  // From each node's client port. With 0 it has no ports.
+  // Of the reign against which a reseed exported what this has. Stored from kSafeguards on.
+  // Invariant: only a copy from that reign, or one with all its entries, takes its place.
+  Added<uint64_t> source_stamp;
 
   bool HasLogs() const { return stage != Stage::kPinning; }
   bool HasPorts() const {
@@ -58,7 +61,7 @@ struct Branch {
   }
   // Where it is served by the node that has this "host:port" for clients.
   std::string AddressBeside(std::string_view client_address) const;
-  HARBOR_FIELDS(number, name, stage, moment_ms, port_offset);
+  HARBOR_FIELDS(number, name, stage, moment_ms, port_offset, source_stamp);
 };
 
 // Those of one cluster.

@@ -61,10 +61,11 @@ TEST(Reseed, KeepsTheOldCopyIfAnotherSourceFillsItWithLess) {
   ASSERT_TRUE(crowd.Run(crowd.Promote(far, /*force=*/true)).ok());
   harbor::Site console = Pasts::Console(far);
   *scenario.Attempt(AddPeer(console, far.PeerFor("dr"), /*force=*/true));
-  *crowd.Run(crowd.Rejoin(dr, far, /*reseed=*/true));
   const Position last = scenario.Status(far).last;
   scenario.Await("the copy", [&] { return scenario.Status(dr).last >= last; });
   scenario.RunFor(20s);
+  EXPECT_TRUE(crowd.Run(crowd.Rejoin(dr, far, /*reseed=*/true)).Is(Fault::kRefused));
+  EXPECT_TRUE(dr.view().settings.TakesEntries());
   EXPECT_NE(dr.view().settings.branches.Named(kOldCopyBranch), nullptr);
 }
 
