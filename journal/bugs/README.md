@@ -667,3 +667,36 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [A takeover just after a `rejoin` let the dropped fork back in](takeover-lets-a-dropped-fork-back-in.md)
 - [Too long a `settle-outage` expired keys early, for good](too-long-a-settled-outage.md)
 - [`PTTL` was about 110 ms short just after a site restarted](ttl-is-short-after-a-restart.md)
+- [Abandoned reads stopped all reads of a log](abandoned-reads-stop-all-reads.md)
+- [A backup followed the fork that `accept-loss` had given up](backup-follows-the-fork-of-an-accepted-loss.md)
+- [Writes got `OOM` for ten minutes if a node died beside a full disk](dead-node-beside-a-full-disk-stops-writes.md)
+- [Deleted members did not count against a turn](deleted-members-are-not-counted.md)
+- [A deposed primary was promoted without `--force`](deposed-primary-needs-no-force.md)
+- [On a site with too few cores, excess writes wait in their clients (open)](excess-writes-wait-in-their-clients.md)
+- [Failed scripts indexed a whole transaction again](failed-scripts-index-a-transaction-again.md)
+- [A filtered standby's own `status` named no filter](filtered-standby-passes-for-whole.md)
+- [`settle-outage --outage` ignored the clocks that denied it](given-outage-ignores-other-clocks.md)
+- [A large start swamped etcd with reads of its past](heirs-swamp-etcd-with-reads-of-its-past.md)
+- [A later waiter was served before the first](later-waiter-is-served-first.md)
+- [Checking a lone etcd member made `recover` slow](lone-etcd-slows-recover.md)
+- [A site with nodes of 0.4.0 could shed no branch](mixed-site-sheds-no-branch.md)
+- [No alert fired while DR lacked keys](no-alert-while-dr-lacks-keys.md)
+- [The copy from before a reseed was dropped for one that had less](old-copy-is-dropped-for-a-lesser-one.md)
+- [`peer add` was refused on a standby that had missed a switchover](peer-add-is-refused-after-a-switchover.md)
+- [A promoted peer forgot that the two sites' dates had differed](promoted-peer-forgets-that-the-dates-differed.md)
+- [A push to many waiters stalled a node](push-to-many-waiters-stalls-a-node.md)
+- [A promoted receiver with peers could rejoin only once](receiver-rejoins-only-once.md)
+- [A standby that was getting lost entries again needed no `--force`](refilling-standby-needs-no-force.md)
+- [A receiver that rejoined could not go on with its backup](rejoined-receiver-ends-its-backup.md)
+- [A reseed kept no old copy if one log was being seeded](reseed-keeps-no-copy-beside-an-empty-log.md)
+- [A second reseed keeps no copy of a log that the first had finished (open)](second-reseed-keeps-no-copy-of-a-finished-log.md)
+- [`status` showed the time of a backup that was known to be broken](status-counts-a-broken-backup.md)
+- [`status` hid a branch's outage](status-hides-a-branchs-outage.md)
+- [`status` left out the stripes of the copy from before a reseed](status-leaves-out-the-old-copy.md)
+- [`status` added the sites' difference in clocks to history's reach](status-overstates-history.md)
+- [`status` said that a paused standby would serve at once](status-promises-a-paused-peers-promotion.md)
+- [A folder inside a backup stopped runs and restores](stray-folder-stops-backups.md)
+- [A transaction ran on past the limit of an entry](transaction-runs-on-past-its-limit.md)
+- [A wait for very many keys stalled a node](waiting-for-many-keys-stalls-a-node.md)
+- [One `WATCH` of long strings stopped a log](watch-of-long-strings-stops-a-log.md)
+- [One write of very many keys that are not cached stops its log (open)](write-of-many-cold-keys-stops-a-log.md)

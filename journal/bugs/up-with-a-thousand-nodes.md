@@ -14,6 +14,7 @@
 **Cause** [etcd was swamped](starting-site-swamps-its-etcd.md) by retries, and every owner asked every node.
 
 **Fix** In part: see [large starts](../large-starts.md). A first start of 400 + 200 now takes 19 to 25 s, and a restart 29 to 40 s. A start of 667 + 333 took about 170 s, and its restart had not ended after 200 s.
+Since [reads of etcd's past are bounded](heirs-swamp-etcd-with-reads-of-its-past.md), that restart has ended once. One of 4,096 logs has not.
 The cores are full throughout. So many nodes have not been started on separate machines since 0.2.0.
 
 **Test** `LargeStart.NothingGrowsMuchFasterThanTheSite` counts the growth in the simulator. What is open needs a machine of its own, for `bench/start.py 400+200 667+333`.

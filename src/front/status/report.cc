@@ -383,7 +383,14 @@ HistoryReport ReportHistory(const Survey& survey, std::span<const Holding> logs)
   const auto has_past = [](const Holding& claim) { return claim.log->past.since_ms.has_value(); };
   if (complete && all.since_ms && std::ranges::all_of(logs, has_past)) {
     history.since_ms = all.since_ms;
-    history.reach_ms = std::max<int64_t>(survey.time_ms - *all.since_ms, 0);
+    // A standby's entries have its source's dates, which may differ from its own.
+    const auto reach = [&survey](const Holding& claim) {
+      const LogStatus& log = *claim.log;
+      const WallMs now_ms =
+          log.staleness_ms ? log.last_time_ms + *log.staleness_ms : survey.time_ms;
+      return now_ms - log.past.since_ms.value_or(now_ms);
+    };
+    history.reach_ms = std::max<int64_t>(reach(std::ranges::min(logs, {}, reach)), 0);
   }
   history.giving_way = keep_ms > floor_ms && MustGiveWay(survey.view, GiveWay::kOldestHistory);
   return history;

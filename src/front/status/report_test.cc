@@ -133,6 +133,18 @@ TEST_F(ReportTest, TheCopyFromBeforeAReseedCountsForRepairAndIsNotCalledSpare) {
   EXPECT_EQ(advice.find("branch drop"), std::string::npos);
 }
 
+TEST_F(ReportTest, HistoryReachesNoFurtherForTheSourcesSlowClocks) {
+  MakeStandby();
+  for (auto& [node, reading] : survey_.readings) {
+    for (LogStatus& log : reading.status.logs) {
+      log.last_time_ms = survey_.time_ms - 3'600'000;
+      log.past.since_ms = log.last_time_ms - 14'000;
+      log.staleness_ms = 100;
+    }
+  }
+  EXPECT_EQ(Status()["history"]["reach_ms"], 14'100);
+}
+
 TEST_F(ReportTest, AFilteredStandbySaysWhichKeysItLacks) {
   MakeStandby();
   EXPECT_EQ(Status()["source"]["holds_all_keys"], true);

@@ -1,5 +1,6 @@
 // When the copy from before a reseed is kept, and when it goes.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cli/operate/branches.h"
@@ -97,6 +98,28 @@ TEST(Reseed, DropsTheOldCopyThoughASwitchoverFollowsAtOnce) {
   user.Complete("switchover", [&] { return user.Switchover(scenario.primary(), dr); });
   scenario.intercept = nullptr;
   scenario.Await("the old copy's end", [&] { return dr.view().settings.branches.all.empty(); });
+}
+
+TEST(OpenBug, ASecondReseedKeepsNoCopyOfWhatAFinishedLogGotSinceTheFirst) {
+  Pasts run(TwoLogs());
+  Operator user(run);
+  run.Change(run.primary());
+  AwaitMirrored(run, run.primary());
+  run.intercept = [](const Scenario::Message& message) {
+    return Scenario::Fate{.lost = message.method == SeedRows::kMethod && !message.reply &&
+                                  Unpack<SeedRows>(message.request).route.log != Scenario::kLog};
+  };
+  const auto reseed = [&] { return user.Rejoin(run.dr(), run.primary(), /*reseed=*/true); };
+  user.Complete("rejoin", reseed);
+  const Pasts::Mark held = run.Change(run.primary());
+  run.RunFor(10s);
+  user.Complete("rejoin", reseed);
+  harbor::Site console = Pasts::Console(run.dr());
+  *run.Attempt(console.Refresh());
+  const LogId log = console.settings().branches.Named(kOldCopyBranch)->LogFor(Scenario::kLog);
+  KeySource keys(console, log, std::vector{Pasts::kKey});
+  const Bytes kept = run.Attempt(keys.Next())->at(0).part.value;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(kept, held.value), "kept");
 }
 
 }  // namespace
