@@ -42,7 +42,7 @@ Each node asks the members at its start and once a minute. When a run has change
 `testkit/model/vouching.pml` holds in 8.4 million states. Six weakenings fail, among them 0.3.0's rule, and asking for the runs before asking for the owner. 1,000 seeds pass with restarts of members as a new fault.
 
 **Cost.** If most members restart, and too many holders to vouch fall silent before the next proof, reads fail on a site whose unheard nodes could hold a stripe.
-On a large site that lasts until the log has a new extent. On a small one it is past the tolerance, and lasts until a node returns. 0.3.0 answered those reads.
+A large site [now asks its other nodes](bugs/reads-fail-when-etcd-restarts-as-holders-die.md). What is left is past the tolerance, and lasts until a node returns. 0.3.0 answered those reads.
 
 **Wrong guess.** That the evidence would also close the takeover's side. A node that starts has no earlier runs to compare, so [a past on restored disks](bugs/a-past-with-no-trace-in-reach-is-served.md) stays.
 Nor does the evidence guard a move of the pointer. A former owner can still go on in new extents if k+m nodes missed the lost time with it, and none that saw that time is in reach.

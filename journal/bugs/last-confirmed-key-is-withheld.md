@@ -10,8 +10,9 @@
 Holders keep the note in memory, so a last node that has also restarted still withholds the stripe until another starts.
 
 **Tried** for that node: committing an empty stripe in place of the note, at the price of a second round of syncs. It changed nothing, and was taken out.
-A lone node that has restarted never gets as far as that stripe. It cannot rule out that its own disk forgot a later one, so [the whole log waits](3x-log-waits-after-a-power-cut.md). `OpenBug.TheLastNodeOfAStandbyServesNothingAfterARestart` shows that.
-A takeover before the restart records the ends in etcd, but a log or stream that the node already owned has none recorded. Having an owner record its ends once it has lacked nodes for a while would mend that half. It has not been tried.
+A lone node that has restarted never gets as far as that stripe. It cannot rule out that its own disk forgot a later one, so [the whole log waits](3x-log-waits-after-a-power-cut.md). `OpenBug.TheLastNodeOfAStandbyServesNothingIfItRestartsAsTheOthersDie` shows that.
+A takeover before the restart records the ends in etcd, but a log or stream that the node already owned had none recorded. Such an owner now [rests](streams-add-two-waits.md), as `ReadsOnly.TheLastNodeOfAStandbyServesAfterARestart` shows, which failed before.
+If the node restarts before anything is recorded, waiting is the only safe course. Had it come back with a disk from just before one more confirmed write, it and etcd would look exactly the same.
 
 **Test** `ReadsOnly.TheLastNodeShowsAllThatABusyStreamConfirmed`, and `TELL_LATE` in `testkit/model/takeover.pml`.
 

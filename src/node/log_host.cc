@@ -435,10 +435,6 @@ Task<> LogHost::RecordEnds(Held& held) {
   LogStore* store = held.store();
   std::optional<Pointer> pointer =
       store != nullptr ? store->Freeze() : EndsOfUnfinishedTakeover(*held.context);
-  if (pointer && held.open && held.open->open_log.state().grant.is_own()) {
-    const LogEntries& entries = held.open->open_log.entries;
-    pointer->ends->grant_is_spent = entries.stored() == entries.last();
-  }
   // A standby stores landed entries without the turn.
   if (!held.quiet || !held.open->open_log.state().settings.TakesWrites()) held.Close();
   if (!pointer) co_return;
@@ -475,6 +471,14 @@ std::shared_ptr<ServedLog> LogHost::Find(LogId log) {
   if (held == held_.end() || !held->second.open) return nullptr;
   const OpenLog& open_log = held->second.open->open_log;
   return open_log.context.closed() || open_log.executor.stopped() ? nullptr : open_log.served();
+}
+
+std::optional<LogRouter::Wait> LogHost::WaitOf(LogId log) const {
+  const auto held = held_.find(log);
+  if (held == held_.end() || !held->second.context) return std::nullopt;
+  const Standing& standing = held->second.context->standing;
+  if (!standing.Is<Standing::Searching>() || !standing.IsHeldUp()) return std::nullopt;
+  return Wait{held->second.since, standing.Describe()};
 }
 
 LogHost::Hosted& LogHost::Get(LogId log) {

@@ -43,6 +43,7 @@ class LogHost final : public LogRouter {
   Task<> Stop();
 
   std::shared_ptr<ServedLog> Find(LogId log) override;
+  std::optional<Wait> WaitOf(LogId log) const override;
   const View& view() const override { return cluster_.view(); }
   WallMs Date() const override { return cluster_.clock().Civil(); }
   NodeId self() const override { return cluster_.self(); }

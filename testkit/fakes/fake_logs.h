@@ -259,6 +259,8 @@ class FakeRouter final : public LogRouter {
     changed_.Notify();
   }
 
+  void SetWait(std::string reason) { wait_ = {Now(), std::move(reason)}; }
+
   void SetUp(std::string_view name, bool up) {
     view_.members.at(NodeIdOf(name)).up = up;
     changed_.Notify();
@@ -270,12 +272,14 @@ class FakeRouter final : public LogRouter {
   }
 
   std::shared_ptr<ServedLog> Find(LogId log) override { return logs_.at(Raw(log)); }
+  std::optional<Wait> WaitOf(LogId /*log*/) const override { return wait_; }
   const View& view() const override { return view_; }
   WallMs Date() const override { return WallNow(); }
   NodeId self() const override { return NodeIdOf("here"); }
   Signal& changed() override { return changed_; }
 
  private:
+  std::optional<Wait> wait_;
   View view_;
   MetaStore::Revision revision_ = 0;
   std::array<FakeStore, 2> stores_;

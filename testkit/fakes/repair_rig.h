@@ -47,10 +47,17 @@ class MemoryCatalog final : public Catalog {
     scrubbed_through_ms_ = through_ms;
   }
 
+  std::vector<CopyId> noted_damage() const override { return noted_damage_; }
+  Task<> RecordDamage(std::vector<CopyId> damaged) override {
+    if (takes_notes) noted_damage_ = std::move(damaged);
+    co_return;
+  }
+
   ExtentTable extents;
   std::vector<Extent> open_extents;
   std::set<CopyId> fading;
   bool can_write = true;
+  bool takes_notes = false;
   Duration commit_time = 2ms;
   std::set<CopyId> abandoned;
   std::vector<CopyId> replaced;
@@ -60,6 +67,7 @@ class MemoryCatalog final : public Catalog {
  private:
   CopyIds& ids_;
   WallMs scrubbed_through_ms_ = WallNow();
+  std::vector<CopyId> noted_damage_;
 };
 
 class RepairRig : public StoreRig {

@@ -108,7 +108,7 @@ Task<> Client::WithLog(uint16_t slot, LogWork work) {
       }
       if (route.here->closed()) continue;
     }
-    give_up = std::min(give_up, Now() + node.options.handoff_hold);
+    give_up = std::min(give_up, node.EndOfHold(log, follows));
     if (Now() >= give_up) throw Rejection(node.NoOwner(log, follows));
     co_await node.router.changed().WaitFor(Node::kRetryPause);
   }

@@ -322,7 +322,7 @@ bool LogQueue::FindLog() {
 void LogQueue::Hold() {
   for (Work& work : waiting_) {
     work.open = false;
-    work.give_up = std::min(work.give_up, Now() + node_.options.handoff_hold);
+    work.give_up = std::min(work.give_up, node_.EndOfHold(log_, work.service.follows));
   }
   if (!std::exchange(holding_, true)) scope_.Spawn(AwaitChange());
 }

@@ -104,6 +104,20 @@ TEST_F(LogQueueTest, AHoldEnds) {
   EXPECT_THAT(caller.Replies(), MatchesRegex("-CLUSTERDOWN no node is serving log 0.* \\+PONG"));
 }
 
+TEST_F(LogQueueTest, ALogThatHasLongWaitedForANodeSaysSoAtOnce) {
+  router.Close(0);
+  router.SetWait("waiting for there");
+  EXPECT_EQ(caller.Ask("SET b 1"), "");
+  world.RunFor(options.handoff_hold + 1s);
+  const auto names_it = MatchesRegex("-CLUSTERDOWN no node is serving log 0: waiting for there.*");
+  EXPECT_THAT(caller.Replies(), names_it);
+  for (const char* request : {"GET b", "HARBOR.POSITION b"}) {
+    caller.Send(request);
+    world.RunFor(500ms);
+    EXPECT_THAT(caller.Replies(), names_it);
+  }
+}
+
 TEST_F(LogQueueTest, ALogThatKeepsSayingNotOwnerIsNotHammered) {
   log().refusal = Fault::kNotOwner;
   caller.Send("SET b 1");

@@ -62,7 +62,15 @@ std::string Node::NoOwner(LogId log, bool follows) const {
   if (settings.role.Is<roles::Founding>() || (follows && !settings.TakesWrites())) {
     return NoPrimary();
   }
-  return fmt::format("CLUSTERDOWN no node is serving log {}; see 'harbor status'", Raw(log));
+  const std::optional<LogRouter::Wait> wait = router.WaitOf(log);
+  return fmt::format("CLUSTERDOWN no node is serving log {}{}; see 'harbor status'", Raw(log),
+                     wait ? ": " + wait->reason : "");
+}
+
+Instant Node::EndOfHold(LogId log, bool follows) const {
+  const std::optional<LogRouter::Wait> wait = router.WaitOf(log);
+  const bool is_for_this_site = !follows || view().settings.TakesWrites();
+  return (wait && is_for_this_site ? wait->since : Now()) + options.handoff_hold;
 }
 
 std::string Node::NoPrimary() const {

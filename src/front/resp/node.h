@@ -77,6 +77,9 @@ class Node {
   // The errors for a request whose log is elsewhere, and for one held too long.
   std::string Moved(uint16_t slot, const Address& owner);
   std::string NoOwner(LogId log, bool follows) const;
+  // When a request that begins to wait for the log now gives up. Once a takeover has waited for
+  // nodes for a whole hold, no request is held.
+  Instant EndOfHold(LogId log, bool follows) const;
   std::string NoPrimary() const;
 
   // Closes each connection whose user is not in `users`, with the same password and access.

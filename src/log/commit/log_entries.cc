@@ -95,6 +95,20 @@ void LogEntries::Show(RunPtr run, Frames frames) {
   bytes_appended_ += bytes;
 }
 
+std::optional<std::vector<Chunk>> LogEntries::Unstored(size_t most_bytes) const {
+  std::vector<Unpacked> parts;
+  size_t bytes = 0;
+  for (auto recent = FindRecent(stored() + 1); recent != recent_.end(); ++recent) {
+    bytes += recent->run->entries.size();
+    if (bytes > most_bytes) return std::nullopt;
+    const RunPtr run =
+        Slice(recent->run, std::max(recent->run->first, stored() + 1), recent->run->last);
+    parts.push_back({PlainChunk(*run), run});
+  }
+  if (parts.empty() && stored() < last()) return std::nullopt;
+  return ChunksToStore(std::move(parts));
+}
+
 Task<> LogEntries::Store() {
   for (const Position wanted = queued_; stored() < wanted;) {
     const auto turn = co_await storing_.Lock();

@@ -29,6 +29,8 @@ class LogEntries {
   void Absorb(std::vector<Unpacked> landed);
   // Returns once all that the log has now is in its own extents.
   Task<> Store();
+  // What is shown but not in its own extents, unless that is more than so many bytes.
+  std::optional<std::vector<Chunk>> Unstored(size_t most_bytes) const;
 
   // Reads the whole of each extent that has any of these entries, whatever is in memory.
   Task<> CheckStored(Position from, Position through);

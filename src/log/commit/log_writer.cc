@@ -36,7 +36,7 @@ Task<> LogWriter::Append(std::vector<Chunk> chunks) {
   HARBOR_CHECK(!chunks.empty() && chunks.front().first == segment_.last + 1);
   LogStripe stripe{.chunks = std::move(chunks)};
   while (true) {
-    while (open_->failed() && !SpareReady()) {
+    while (directory_.rests() || (open_->failed() && !SpareReady())) {
       spare_changed_.Notify();
       co_await directory_.changed().WaitFor(kHolderCheckInterval);
     }
@@ -44,7 +44,11 @@ Task<> LogWriter::Append(std::vector<Chunk> chunks) {
     stripe.predecessor = predecessor_;
     stripe.whole = open_->Whole().to_ullong();
     using enum ExtentWriter::Telling;
-    if (co_await open_->Append(PackStripe(stripe), TellsOfEachCommit() ? kHolders : kNone)) break;
+    is_committing_ = true;
+    const bool is_committed =
+        co_await open_->Append(PackStripe(stripe), TellsOfEachCommit() ? kHolders : kNone);
+    is_committing_ = false;
+    if (is_committed) break;
   }
   NoteStageSince("commit", began);
   predecessor_.reset();
@@ -86,7 +90,7 @@ std::vector<LogExtent> LogWriter::unsealed() const {
 Task<> LogWriter::CatchUpExtras() {
   open_->CatchUpExtras();
   const Instant give_up = Now() + context_.options.slow_holder;
-  while (open_->Whole().count() < open_->extent().holders.size() && Now() < give_up) {
+  while (!open_->IsOnAllHolders() && Now() < give_up) {
     co_await Sleep(5ms);
   }
 }

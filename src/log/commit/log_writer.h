@@ -32,7 +32,11 @@ class LogWriter {
   // k+m or more holders that have all of it.
   std::vector<LogExtent> unsealed() const;
   // Whether it has no extent to commit to.
-  bool stuck() const { return open_->failed() && !spare_; }
+  bool stuck() const { return directory_.rests() || (open_->failed() && !spare_); }
+  // Whether a stripe is on its way to the holders.
+  bool is_committing() const { return is_committing_; }
+  // Whether the directory knows its open extent, and each of its holders has every stripe.
+  bool IsOnAllHolders() const { return !left_ && open_->IsOnAllHolders(); }
   // How much is committed in the directory's open or spare extent.
   uint64_t LengthOf(const Extent& recorded) const;
   const Extent& open() const { return open_->extent(); }
@@ -59,6 +63,7 @@ class LogWriter {
   std::optional<LogExtent> left_;                      // The last open extent, until recorded.
   std::unique_ptr<ExtentWriter> spare_;  // Set only while the directory has it as the spare.
   bool abandoned_ = false;
+  bool is_committing_ = false;
   Mutex appending_;
   Signal spare_changed_;
   Signal committed_;

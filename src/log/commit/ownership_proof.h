@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "core/runtime/shared_rounds.h"
 #include "log/commit/log_writer.h"
 
@@ -20,7 +22,8 @@ class OwnershipProof {
  private:
   Task<> ProveOnce();
   Task<> Round();
-  Task<bool> HearHolders();
+  Task<std::set<NodeId>> HearHolders();
+  Task<bool> HearOthers(std::set<NodeId> unheard);
   Task<> ProveAfterEtcdRestarts();
 
   LogContext& context_;

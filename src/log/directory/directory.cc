@@ -76,13 +76,37 @@ Future<> Directory::Commit(Edit edit, std::vector<Draft> drafts) {
 Task<> Directory::RecordMark() {
   const auto turn = co_await moving_pointer_.Lock();
   // Otherwise the writer is in a new extent, which may not have all of its snapshot yet.
-  if (former_.empty() && !frozen_) co_await MovePointer(&context_.node->marks);
+  if (former_.empty() && !frozen_ && !rests_) co_await MovePointer(&context_.node->marks);
+}
+
+Task<> Directory::RecordUnanimity(bool is_unanimous) {
+  is_unanimous_ = is_unanimous;
+  const auto turn = co_await moving_pointer_.Lock();
+  // The pointer may still say the opposite, and no commit may finish anyway.
+  if (frozen_) co_await context_.UntilClosed();
+  auto pointer = UnpackMeta<Pointer>(context_.claim.pointer());
+  pointer.unanimous.reset();
+  if (is_unanimous) pointer.unanimous = true;
+  co_await context_.claim.MovePointer(PackMeta(pointer));
+}
+
+bool Directory::IsOnAllHolders() const { return former_.empty() && writer_->IsOnAllHolders(); }
+
+Task<> Directory::Rest(Pointer with_ends) {
+  HARBOR_CHECK(MayRest() && with_ends.ends);
+  rests_ = abandoned_ = true;
+  const auto turn = co_await moving_pointer_.Lock();
+  if (!frozen_) co_await context_.claim.MovePointer(PackMeta(with_ends));
 }
 
 std::optional<uint64_t> Directory::Freeze() {
   frozen_ = true;
   scope_.Cancel();
   if (!writer_) return std::nullopt;
+  return NamedLength();
+}
+
+uint64_t Directory::NamedLength() const {
   // Until a move has ended, both that extent and the new one hold the state, and no later edit.
   const CopyId named = UnpackMeta<Pointer>(context_.claim.pointer()).directory.id;
   const std::vector<Extent> all = extents();
@@ -91,10 +115,12 @@ std::optional<uint64_t> Directory::Freeze() {
   return extent->length;
 }
 
+// Half a seed is not worth waiting for.
+Position Directory::Mark() const { return IsWhole(state(), context_.mark()) ? context_.mark() : 0; }
+
 Task<> Directory::MovePointer(JointCommits* joint) {
-  // Half a seed is not worth waiting for.
-  const Position mark = IsWhole(state(), context_.mark()) ? context_.mark() : 0;
-  const Pointer pointer{.directory = writer_->extent(), .committed = mark};
+  Pointer pointer{.directory = writer_->extent(), .committed = Mark()};
+  if (is_unanimous_) pointer.unanimous = true;
   co_await context_.claim.MovePointer(PackMeta(pointer), joint);
 }
 
@@ -112,7 +138,7 @@ std::vector<Extent> Directory::ExtentsToCheck() const {
 
 Task<> Directory::CommitEdits() {
   while (true) {
-    while (queue_.empty() && !move_now_) {
+    while (IsIdle()) {
       co_await work_.Wait();
     }
     // They stay in the queue meanwhile, so their drafts are held even if this task fails.
@@ -121,7 +147,9 @@ Task<> Directory::CommitEdits() {
       edits.push_back(std::move(pending.edit));
     }
     const Bytes record = Pack(edits);
-    if (move_now_ || !co_await AppendRecord(record)) co_await MoveOnceThereAreNodes(record);
+    if (move_now_ || rests_ || !co_await AppendRecord(record)) {
+      co_await MoveOnceThereAreNodes(record);
+    }
     for (const Edit& edit : edits) {
       std::vector<Holder> unused = state_->Apply(edit);
       queue_.front().committed.Set(Done{});
@@ -150,7 +178,9 @@ Task<> Directory::MoveOnceThereAreNodes(BytesView edits) {
       *moved;
       co_return;
     }
+    awaits_nodes_ = true;
     co_await context_.cluster.changed().WaitFor(1s);
+    awaits_nodes_ = false;
   }
 }
 
@@ -185,7 +215,7 @@ Task<> Directory::MoveToNewExtent(BytesView edits) {
     // The edits come last, so that Freeze never finds them committed but not yet applied.
     if (co_await AppendRecord(edits)) break;
   }
-  abandoned_ = move_now_ = false;
+  abandoned_ = move_now_ = rests_ = false;
   for (Extent& extent : std::exchange(former_, {})) {
     context_.Release(std::move(extent.holders));
   }

@@ -29,6 +29,22 @@ class Directory {
   // pass for a shorter log. Waits for as long as etcd is down. Throws kFenced.
   Task<> RecordMark();
 
+  // Says in etcd whether the log is unanimous. Waits and throws likewise.
+  Task<> RecordUnanimity(bool is_unanimous);
+  // Whether the pointer names the extent in use, and each of its holders has every edit.
+  bool IsOnAllHolders() const;
+
+  // A log that rests commits nothing, here or anywhere, until it has moved to a new directory. So
+  // its ends can be recorded in etcd while it still serves reads. It moves once there are nodes.
+  bool rests() const { return rests_; }
+  bool MayRest() const { return !rests_ && !frozen_ && (awaits_nodes_ || IsIdle()); }
+  // Begins at once, and then stores `with_ends`. Waits and throws as RecordMark does.
+  Task<> Rest(Pointer with_ends);
+  // Of the extent that the pointer names. Only for a writable log.
+  uint64_t NamedLength() const;
+  // The position that the pointer may mark.
+  Position Mark() const;
+
   // Commits and marks nothing from now on. Yields where the extent that the pointer names ends, or
   // nothing below full width.
   std::optional<uint64_t> Freeze();
@@ -47,6 +63,7 @@ class Directory {
     Promise<> committed;
   };
 
+  bool IsIdle() const { return queue_.empty() && !move_now_; }
   Task<> CommitEdits();
   Task<> WatchHolders();
   bool LetsHeirsGoFirst(Instant last_sound) const;
@@ -69,6 +86,9 @@ class Directory {
   std::deque<Pending> queue_;
   bool abandoned_ = false;
   bool frozen_ = false;
+  bool rests_ = false;
+  bool awaits_nodes_ = false;  // Between two tries at a move.
+  bool is_unanimous_ = false;  // What the next pointer says.
   bool move_now_ = false;
   Mutex moving_pointer_;
   Signal work_;

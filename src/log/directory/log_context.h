@@ -97,6 +97,7 @@ class LogContext {
   UnfinishedExtents unfinished;
   DeleteRation deletes{cluster};
   UnsureKeys unsure;
+  Unanimity unanimity;
   StepTimes steps;
 
  private:

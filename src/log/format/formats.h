@@ -35,8 +35,8 @@ struct Pointer {
     bool may_lose_last = false;  // That stripe may be torn, and is too large to keep here.
     HARBOR_FIELDS(length, last_offset, last_payload, may_lose_last);
   };
-  // Where a takeover below full width, or an owner that stopped, found the extents to end. Later
-  // takeovers obey it.
+  // Where a takeover below full width, or an owner that stopped or rests, found the extents to
+  // end. Later takeovers obey it. Nothing more is ever committed under this directory.
   struct Ends {
     End directory;
     End open;
@@ -44,7 +44,9 @@ struct Pointer {
     // The owner that stopped had stored all that it showed, so no heir needs its own grant. Below
     // full width it cannot take that out of the directory.
     bool grant_is_spent = false;
-    HARBOR_FIELDS(directory, open, spare, grant_is_spent);
+    // Otherwise, all that it showed beyond its own extents. So no heir waits for its streams.
+    Added<std::vector<Chunk>> landed;
+    HARBOR_FIELDS(directory, open, spare, grant_is_spent, landed);
   };
   // Why the log may have come further than the directory shows. It stays closed until `harbor
   // recover` finds the rest, or an operator gives that up.
@@ -63,7 +65,8 @@ struct Pointer {
   // Of a landing stream that was taken over for reads, which writes no directory. So whatever one
   // lander has told an heir of these, every later one tells too.
   Mishaps mishaps;
-  HARBOR_FIELDS(directory, ends, committed, doubt, mishaps);
+  Added<bool> unanimous;  // See Unanimity.
+  HARBOR_FIELDS(directory, ends, committed, doubt, mishaps, unanimous);
 };
 
 constexpr uint8_t kStripeFormatVersion = 1;

@@ -89,7 +89,9 @@ void Lander::ReplayLastRecords(const TakenOver& taken) {
 }
 
 Task<> Lander::TryToComplete(std::shared_ptr<const TornExtent> torn) {
-  if (co_await CompleteLastStripe(context.cluster, context.claim.epoch(), torn)) unsure_.clear();
+  if (co_await CompleteLastStripe(context.cluster, context.claim.epoch(), torn, completing_)) {
+    unsure_.clear();
+  }
 }
 
 // More holders may start, though still too few nodes for a new extent.

@@ -58,6 +58,7 @@ class Lander : public LogStore {
 
   LandingHold hold_;
   std::vector<Piece> unsure_;  // Below full width, those that are on too few disks.
+  Patience completing_{5s, 1min};
   std::deque<Waiting> waiting_;
   Rounds<LogId> from_peers_;
   Rounds<NodeId> from_owners_;

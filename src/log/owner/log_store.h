@@ -33,7 +33,14 @@ class LogStore {
            std::function<Position()> last_change);
   ~LogStore();
 
+  // Adds what spares an heir from asking the log's landing streams.
+  std::function<void(Pointer::Ends&)> add_landed;
+
  private:
+  Pointer PointerWithEnds(uint64_t directory_length) const;
+  Task<> RestBelowFullWidth();
+  bool NeedsUnanimity() const;
+  Task<> KeepUnanimous();
   Task<> KeepMark(std::function<Position()> last_change);
   Task<> CloseOnceWritable();
   Task<> CloseOnceANodeStarts(std::set<Incarnation> asked);

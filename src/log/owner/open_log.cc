@@ -6,6 +6,9 @@
 namespace harbor {
 namespace {
 
+// etcd takes requests of 1.5 MiB, and a takeover may add the last stripes.
+constexpr size_t kMostLandedBytesInEtcd = 512 * kKiB;
+
 const PeerEvidence* FindEvidence(const DirectoryState& state, std::string_view peer) {
   const Peer* entry = state.settings.FindPeer(peer);
   if (entry == nullptr || !state.peer_evidence) return nullptr;
@@ -207,6 +210,12 @@ OpenLog::OpenLog(LogContext& own_context, TakenOver taken, EngineFactory& engine
       scope(context.CloseOnError()),
       served_(std::make_shared<Served>(*this)) {
   if (context.writable()) scope.Spawn(BindSettings());
+  add_landed = [this](Pointer::Ends& ends) {
+    if (!state().grant.is_own()) return;
+    ends.grant_is_spent = entries.stored() == entries.last();
+    if (ends.grant_is_spent || state().settings.level < FormatLevel::kSafeguards) return;
+    if (auto landed = entries.Unstored(kMostLandedBytesInEtcd)) ends.landed = std::move(*landed);
+  };
 }
 
 OpenLog::~OpenLog() {

@@ -55,7 +55,7 @@ OwnGrant::~OwnGrant() { entries_.land = nullptr; }
 
 Task<bool> OwnGrant::Land(std::span<const Unpacked> batch) {
   if (!in_use_ && settled_ && !Wanted().empty()) Wake();
-  if (open_.empty() || !SuitsAStream(batch)) co_return false;
+  if (open_.empty() || directory_.rests() || !SuitsAStream(batch)) co_return false;
   const GrantId under = in_use_.value();
   // It is one piece, so that any piece proves all entries before it committed.
   NewPiece piece{.piece = {.log = context_.claim.log(), .grant = under, .chunk = OneChunk(batch)},
@@ -68,7 +68,7 @@ Task<bool> OwnGrant::Land(std::span<const Unpacked> batch) {
   context_.node->sender->SetHasManyLogs(context_.node->HasManyLogs());
   const Future<bool> landed = context_.node->sender->Send(std::move(piece), open_);
   const bool is_confirmed = co_await landed.Get();
-  co_return is_confirmed&& in_use_ == under;
+  co_return in_use_ == under && !directory_.rests() && is_confirmed;
 }
 
 bool OwnGrant::SuitsAStream(std::span<const Unpacked> batch) const {

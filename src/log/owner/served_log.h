@@ -70,10 +70,17 @@ class ServedLog {
 // The logs of this node.
 class LogRouter {
  public:
+  struct Wait {
+    Instant since;
+    std::string reason;
+  };
+
   virtual ~LogRouter() = default;
 
   // Null unless this node serves the log now.
   virtual std::shared_ptr<ServedLog> Find(LogId log) = 0;
+  // Set while this node's takeover of the log waits for other nodes.
+  virtual std::optional<Wait> WaitOf(LogId /*log*/) const { return std::nullopt; }
   virtual const View& view() const = 0;
   virtual NodeId self() const = 0;
   // The date by which keys expire.

@@ -41,6 +41,13 @@ Standing::Searching SearchAwaiting(const std::map<LogId, std::optional<Error>>& 
 
 Task<StreamsWord> CollectLanded(LogContext& context, Intent intent, Inheritance& found) {
   const DirectoryState& state = found.state;
+  // The grant stays, so the streams keep these too until they are stored.
+  if (const auto& recorded = found.pointer->ends->landed) {
+    std::vector<Chunk> pool = *recorded;
+    found.landed = TakeFollowing(pool, state.SealedEnd().position);
+    found.landed_through = found.end();
+    co_return {};
+  }
   const Position stored = SureEnd(found);
   const bool stores_all = state.grant.is_own() && intent == Intent::kWrite &&
                           !IsJustRecovered(*found.pointer, context.claim.epoch());

@@ -44,6 +44,7 @@ class Ledger {
   size_t DamagedCopies(const CopyId& extent) const;
   // In order. Copies that are merely missing do not count, since every owner's survey finds them.
   std::vector<CopyId> CorruptExtents(size_t most) const;
+  bool IsCorrupt(const CopyId& extent) const { return corrupt_.contains(extent); }
   size_t LostBlocks(const CopyId& extent) const;
   size_t FailedRebuilds(const CopyId& extent) const;
 

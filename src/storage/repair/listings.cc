@@ -45,11 +45,12 @@ Task<> Listings::Fetch(Process process) {
 }
 
 Task<Result<std::vector<CopyList>>> Listings::Call(NodeId node, ListCopiesOfLogs request) {
-  const Duration patience = patience_.contains(node) ? patience_.at(node) : kFirstPatience;
+  Patience& patience = patience_.try_emplace(node, kFirstPatience, kLongestPatience).first->second;
+  const Duration given = patience.get();
   const Instant asked = Now();
-  auto lists = co_await Try(cluster_.Call(node, request, {Priority::kFlush, patience}));
-  if (lists.Is(Fault::kTimeout)) patience_[node] = std::min(2 * patience, kLongestPatience);
-  if (lists.ok() && Now() - asked < kFirstPatience / 2) patience_.erase(node);
+  auto lists = co_await Try(cluster_.Call(node, request, {Priority::kFlush, given}));
+  if (lists.Is(Fault::kTimeout)) patience.NoteTimeout(given);
+  if (lists.ok()) patience.NoteAnswer(Now() - asked);
   co_return lists;
 }
 

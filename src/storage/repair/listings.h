@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "cluster/members/cluster.h"
+#include "core/runtime/patience.h"
 #include "storage/blocks/directory_listing.h"
 
 namespace harbor {
@@ -30,8 +31,7 @@ class Listings {
 
   Cluster& cluster_;
   std::map<Process, std::deque<Wanted>> wanted_;  // Each has a Fetch running.
-  // Of the nodes that have timed out, or been slow since. A full disk that is cold needs minutes.
-  std::map<NodeId, Duration> patience_;
+  std::map<NodeId, Patience> patience_;           // A full disk that is cold needs minutes.
   std::map<NodeId, uint64_t> table_bytes_;
   Scope scope_;
 };

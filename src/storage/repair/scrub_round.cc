@@ -72,7 +72,7 @@ Task<std::set<std::pair<WallMs, CopyId>>> ScrubRound::TurnsUntil(WallMs end_ms) 
 Task<> ScrubRound::TakeTurn(CopyId id, WallMs turn_ms) {
   if (const std::optional<Extent> extent = ledger_.Find(id)) {
     std::vector<Holder> unchecked = co_await CheckThoseFit(*extent, extent->holders);
-    if (!unchecked.empty() || scrubber_.AwaitsRepair(id)) {
+    if (!unchecked.empty() || WouldForgetDamage(id)) {
       unfinished_[id] = {turn_ms, std::move(unchecked)};
     }
   }
@@ -98,7 +98,7 @@ Task<> ScrubRound::CheckAgain() {
     if (!left.unchecked.empty()) left.unchecked = co_await CheckThoseFit(*extent, left.unchecked);
   }
   const auto finished = [this](const auto& entry) {
-    return entry.second.unchecked.empty() && !scrubber_.AwaitsRepair(entry.first);
+    return entry.second.unchecked.empty() && !WouldForgetDamage(entry.first);
   };
   if (std::erase_if(unfinished_, finished) > 0) has_moved_on_ = true;
 }
@@ -118,6 +118,12 @@ Task<std::vector<Holder>> ScrubRound::CheckThoseFit(Extent extent, std::vector<H
     unchecked.push_back(holder);
   }
   co_return unchecked;
+}
+
+// Damage that repair has given up on is left to its note, once that is committed.
+bool ScrubRound::WouldForgetDamage(const CopyId& id) const {
+  return scrubber_.AwaitsRepair(id) ||
+         (ledger_.IsCorrupt(id) && !std::ranges::binary_search(catalog_.noted_damage(), id));
 }
 
 // What is unfinished goes with this owner, so the next must take those turns again.

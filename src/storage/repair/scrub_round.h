@@ -25,6 +25,7 @@ class ScrubRound {
   Task<> WaitUntil(WallMs steady_ms);
   Task<> CheckAgain();
   Task<std::vector<Holder>> CheckThoseFit(Extent extent, std::vector<Holder> holders);
+  bool WouldForgetDamage(const CopyId& id) const;
   Task<> RecordPlace();
 
   Cluster& cluster_;

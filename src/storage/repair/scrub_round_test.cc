@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "storage/repair/messages.h"
 #include "testkit/fakes/repair_rig.h"
 
 namespace harbor {
@@ -74,6 +75,31 @@ TEST(ScrubRound, AnOwnerThatSoonLeavesFinishesItsFirstTurn) {
   rig.TakeOver();
   rig.world.RunFor(5s);
   EXPECT_GE(checks, 3 * 10);
+}
+
+TEST(ScrubRound, ItsPlaceDoesNotPassDamageUntilThatIsNoted) {
+  for (const bool takes_notes : {false, true}) {
+    SCOPED_TRACE(takes_notes);
+    RepairRig rig(kCopies, 3, {.scrub_period = 10 * kPeriod});
+    rig.catalog.takes_notes = takes_notes;
+    rig.Fill(1, 1000, 0);
+    DamageEveryExtent(rig);
+    WallMs found_ms = 0;
+    rig.world.fabric().intercept = [&](const sim::Fabric::Message& message) {
+      const bool mends = message.method == RebuildCopies::kMethod;
+      if (mends && found_ms == 0) found_ms = rig.cluster.clock().Steady();
+      return sim::Fabric::Fate{.lost = mends};
+    };
+    while (found_ms == 0) {
+      rig.world.RunFor(1min);
+    }
+    rig.world.RunFor(5 * kPeriod);
+    EXPECT_EQ(rig.catalog.scrubbed_through() >= found_ms, takes_notes);
+    rig.world.fabric().intercept = nullptr;
+    rig.TakeOver();
+    rig.world.RunFor(1min);
+    EXPECT_TRUE(rig.Whole());
+  }
 }
 
 TEST(ScrubRound, ACopyThatWasAwayForItsTurnIsCheckedOnItsReturn) {

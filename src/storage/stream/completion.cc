@@ -9,7 +9,6 @@ namespace harbor {
 namespace {
 
 constexpr CallOptions kFenceCall{Priority::kCommit, 2s};
-constexpr CallOptions kCompleteCall{Priority::kCommit, 5s};
 
 // Encoding is repeatable, so these are the very blocks that the writer sent. The last is among them
 // even if the copy is long enough, since it may be torn.
@@ -26,7 +25,7 @@ CompleteCopy BlocksAfter(uint64_t length, Epoch epoch, const TornExtent& torn, s
 }
 
 Task<> CompleteHolder(Cluster& cluster, Epoch epoch, std::shared_ptr<const TornExtent> torn,
-                      size_t place) {
+                      size_t place, Duration patience) {
   const Holder holder = torn->extent.holders[place];
   const FenceReply fenced =
       co_await cluster.Call(holder.node, FenceLog{epoch, holder.copy}, kFenceCall);
@@ -34,13 +33,13 @@ Task<> CompleteHolder(Cluster& cluster, Epoch epoch, std::shared_ptr<const TornE
   const CompleteCopy request = co_await Blocking([length = *fenced.length, epoch, torn, place] {
     return BlocksAfter(length, epoch, *torn, place);
   });
-  co_await cluster.Call(holder.node, request, kCompleteCall);
+  co_await cluster.Call(holder.node, request, {Priority::kCommit, patience});
 }
 
 }  // namespace
 
-Task<bool> CompleteLastStripe(Cluster& cluster, Epoch epoch,
-                              std::shared_ptr<const TornExtent> torn) {
+Task<bool> CompleteLastStripe(Cluster& cluster, Epoch epoch, std::shared_ptr<const TornExtent> torn,
+                              Patience& patience) {
   const Extent& extent = torn->extent;
   HARBOR_CHECK(extent.left_out == 0 && !torn->stripes.empty());
   std::vector<size_t> up;
@@ -50,13 +49,15 @@ Task<bool> CompleteLastStripe(Cluster& cluster, Epoch epoch,
   }
   size_t needed = CommitRule(cluster.settings().code, extent).safe_blocks();
   if (up.size() < needed) co_return false;
+  const Duration given = patience.get();
   Gather<> holders;
   for (const size_t place : up) {
-    holders.Add(place, CompleteHolder(cluster, epoch, torn, place));
+    holders.Add(place, CompleteHolder(cluster, epoch, torn, place, given));
   }
   while (needed > 0 && holders.pending() >= needed) {
     auto done = co_await holders.Next();
     if (done->result.Is(Fault::kFenced)) *done->result;
+    if (done->result.Is(Fault::kTimeout)) patience.NoteTimeout(given);
     if (done->result.ok()) --needed;
   }
   co_return needed == 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/runtime/patience.h"
 #include "storage/stream/extent_reader.h"
 
 namespace harbor {
@@ -13,7 +14,7 @@ struct TornExtent {
 // Gives the holders that are up the blocks that they lack. Yields whether the last stripe then
 // bears the loss of m more disks, which below full width only a landing stream's shorter code can.
 // The extent's end must be recorded first. Throws kFenced.
-Task<bool> CompleteLastStripe(Cluster& cluster, Epoch epoch,
-                              std::shared_ptr<const TornExtent> torn);
+Task<bool> CompleteLastStripe(Cluster& cluster, Epoch epoch, std::shared_ptr<const TornExtent> torn,
+                              Patience& patience);
 
 }  // namespace harbor

@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "core/runtime/future.h"
+#include "cluster/members/landing_streams.h"
+#include "core/runtime/promise.h"
 #include "storage/blocks/messages.h"
 
 namespace harbor {
@@ -14,6 +15,18 @@ constexpr int kLongPatienceFactor = 4;
 constexpr size_t kMostQueuedBytes = 8 * kMiB;
 constexpr size_t kMostHeldBackBytes = 256 * kKiB;
 constexpr size_t kMostJoinedBytes = 1 * kMiB;
+// A unanimous commit turns to etcd once it has taken this long, and twice as long as its quorum.
+constexpr Duration kLateAfter = 15ms;
+constexpr Duration kLongestGrace = 100ms;
+// A stream that has been idle so long is most likely being sent a batch that is late already.
+constexpr Duration kIdleTime = 100ms;
+constexpr Duration kGraceOfAHedge = 4ms;
+// Longer than etcd's election. After that, a new extent may be the only way on.
+constexpr Duration kLongestWaitForEtcd = 3s;
+// An answer within this part of its timeout shows that not every disk is slow.
+constexpr int kQuickDivisor = 10;
+constexpr Duration kLongestAppend = 1min;
+constexpr CallOptions kProbeCall{Priority::kCommit, 1s};
 
 CallOptions AppendOptions(Priority priority, size_t bytes) {
   const Duration base = priority == Priority::kCommit ? 5s : 30s;
@@ -51,8 +64,11 @@ HolderFeeds::HolderFeeds(Cluster& cluster, const Extent& extent, FeedOptions opt
 Task<> HolderFeeds::Append(std::vector<Bytes> blocks) {
   HARBOR_CHECK(blocks.size() == feeds_.size() && !blocks[0].empty());
   needed_ = rule_.NeededAt(end_);
+  const bool is_first = end_ == 0;
   end_ += blocks[0].size();
   caught_up_ = 0;
+  const bool may_be_a_hedge =
+      IsLandingStream(feeds_[0].holder.copy.log) && Now() >= started_ + last_times_[1] + kIdleTime;
   started_ = Now();
   trailing_from_.reset();
   for (size_t place = 0; place < feeds_.size(); ++place) {
@@ -60,7 +76,7 @@ Task<> HolderFeeds::Append(std::vector<Bytes> blocks) {
   }
 
   Instant hand_over = started_;
-  if (options_.hand_over_after > 0s) {
+  if (options_.hand_over_after > 0s && !NeedsAll()) {
     const Duration twice_usual = std::min(2 * std::ranges::min(last_times_), ShortPatience());
     hand_over += std::max(options_.hand_over_after, twice_usual);
     SendToQuickest();
@@ -78,7 +94,24 @@ Task<> HolderFeeds::Append(std::vector<Bytes> blocks) {
     const bool notified = co_await settled_.Wait(std::min(hand_over, look));
     if (!notified && caught_up_ < needed_) DropUnhelpful();
   }
-  last_times_ = {last_times_[1], Now() - started_};
+  const Duration took = Now() - started_;
+  last_times_ = {last_times_[1], took};
+  if (is_first || !NeedsAll() || caught_up_ == feeds_.size()) co_return;
+  SendToAll();
+  const Duration grace =
+      may_be_a_hedge ? kGraceOfAHedge : std::clamp(took, kLateAfter - took, kLongestGrace);
+  while (NeedsAll() && caught_up_ < feeds_.size()) {
+    co_await FirstOf(UntilAllHaveIt(), options_.unanimity->AskToLift(grace));
+  }
+}
+
+Task<> HolderFeeds::UntilAllHaveIt() {
+  for (Instant give_up = kNever; caught_up_ < feeds_.size();) {
+    if (fenced_) throw Error(*fenced_);
+    if (Now() >= give_up) Fail(Fault::kUnavailable, "{}", problem_);
+    if (dropped_.any()) give_up = std::min(give_up, Now() + kLongestWaitForEtcd);
+    co_await settled_.Wait(give_up);
+  }
 }
 
 Task<bool> HolderFeeds::AwaitAll() {
@@ -139,8 +172,7 @@ Task<> HolderFeeds::Drain(size_t place) {
     const bool large = options_.priority == Priority::kCommit && size * code_.k > kLongStripeBytes;
     Bytes request =
         co_await BlockingIf(large, [append = std::move(append)] { return Pack(append); });
-    const auto synced = co_await Try(cluster_.CallPacked<AppendBlocks>(
-        feed.holder.node, std::move(request), AppendOptions(options_.priority, size)));
+    const auto synced = co_await Try(Sync(place, std::move(request), size));
     if (dropped_[place]) break;
     if (synced.Is(Fault::kFenced)) {
       fenced_ = synced.error();
@@ -155,6 +187,29 @@ Task<> HolderFeeds::Drain(size_t place) {
     if (feed.synced == end_) NoteCaughtUp();
   }
   feed.sending = false;
+}
+
+// A timeout counts against a holder only if another has been quick meanwhile. Where all are slow, a
+// new extent would only add syncs.
+Task<> HolderFeeds::Sync(size_t place, Bytes request, size_t size) {
+  const Holder& holder = feeds_[place].holder;
+  const CallOptions call = AppendOptions(options_.priority, size);
+  const Instant sent = Now();
+  auto synced =
+      co_await Try(cluster_.CallPacked<AppendBlocks>(holder.node, std::move(request), call));
+  while (synced.Is(Fault::kTimeout) && last_quick_answer_ < sent && !dropped_[place] &&
+         Now() < sent + kLongestAppend) {
+    // One that leaves a gap is refused at once, which tells a slow disk from lost messages.
+    const uint64_t end = feeds_[place].synced + size;
+    AppendBlocks nothing{holder.copy, holder.incarnation, end + 1, options_.priority};
+    const auto probed = co_await Try(cluster_.Call(holder.node, nothing, kProbeCall));
+    if (!probed.Is(Fault::kRefused)) break;
+    // This succeeds once all before it is synced, and is refused if the append never arrived.
+    nothing.offset = end;
+    synced = co_await Try(cluster_.Call(holder.node, nothing, call));
+  }
+  *synced;
+  if (Now() - sent < call.timeout / kQuickDivisor) last_quick_answer_ = Now();
 }
 
 Bytes HolderFeeds::TakePiece(Feed& feed) {

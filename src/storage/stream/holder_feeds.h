@@ -5,6 +5,7 @@
 #include "cluster/members/cluster.h"
 #include "core/runtime/scope.h"
 #include "storage/stream/commit_rule.h"
+#include "storage/stream/unanimity.h"
 
 namespace harbor {
 
@@ -20,6 +21,7 @@ struct FeedOptions {
   // With zero, every holder is sent each block at once. Otherwise only as many as are needed, and
   // the rest when those take this long and twice as long as usual, or when much has gathered.
   Duration hand_over_after = 0s;
+  Unanimity* unanimity = nullptr;  // It outlives the feeds.
 };
 
 // Appends to the copies of one extent. Each holder gets its blocks in order, one call at a time, so
@@ -52,10 +54,13 @@ class HolderFeeds {
     bool sending = false;
   };
 
+  bool NeedsAll() const { return options_.unanimity != nullptr && options_.unanimity->binds(); }
+  Task<> UntilAllHaveIt();
   void Queue(size_t place, Bytes block);
   void SendToQuickest();
   void Send(size_t place);
   Task<> Drain(size_t place);
+  Task<> Sync(size_t place, Bytes request, size_t size);
   Bytes TakePiece(Feed& feed);
   void NoteCaughtUp();
   void Drop(size_t place, std::string_view why);
@@ -76,6 +81,7 @@ class HolderFeeds {
   std::optional<Error> fenced_;
 
   std::array<Duration, 2> last_times_{};  // Of appends. The shorter is taken as usual.
+  Instant last_quick_answer_ = Instant::min();
 
   // Of the latest append.
   uint64_t end_ = 0;

@@ -5,6 +5,7 @@
 
 #include "cluster/members/retry_pause.h"
 #include "core/runtime/other_disk.h"
+#include "core/runtime/patience.h"
 #include "storage/stream/extent_judge.h"
 #include "storage/stream/holder_read.h"
 #include "storage/stream/read_shares.h"
@@ -131,10 +132,10 @@ Task<RecoveredExtent> RecoverExtent(Cluster& cluster, Epoch epoch, Extent extent
                          end.at_most == UINT64_MAX;
   ReadShares shares;
   Gather<Answer> answers;
-  std::vector<Duration> patience(extent.holders.size(), CallOptions{}.timeout);
+  std::vector patience(extent.holders.size(), Patience(CallOptions{}.timeout, kLongestRead));
   for (size_t i = 0; i < extent.holders.size(); ++i) {
-    const Question first{cluster,     epoch,      extent.holders[i],
-                         patience[i], !in_shares, in_shares ? &shares : nullptr};
+    const Question first{cluster,           epoch,      extent.holders[i],
+                         patience[i].get(), !in_shares, in_shares ? &shares : nullptr};
     answers.Add(i, FenceAndRead(first, 0s));
   }
   const Instant began = Now();
@@ -146,10 +147,11 @@ Task<RecoveredExtent> RecoverExtent(Cluster& cluster, Epoch epoch, Extent extent
       const bool ok = answer->result.ok();
       judge.Hear(answer->tag, ok ? std::optional(std::move(*answer->result)) : std::nullopt);
       if (answer->result.Is(Fault::kTimeout) && cluster.Healthy(extent.holders[answer->tag].node)) {
-        patience[answer->tag] = std::min(2 * patience[answer->tag], kLongestRead);
+        patience[answer->tag].NoteTimeout(patience[answer->tag].get());
       }
       // A disk that comes back may have more than the one that answered.
-      const Question again{cluster, epoch, extent.holders[answer->tag], patience[answer->tag]};
+      const Question again{cluster, epoch, extent.holders[answer->tag],
+                           patience[answer->tag].get()};
       answers.Add(answer->tag, FenceAndRead(again, ok ? kAskAgainInterval
                                                       : RetryPause(cluster.settings(),
                                                                    kRetryInterval, Now() - began)));

@@ -1,6 +1,5 @@
 // A planned move leaves no outcome unknown, and need not be made twice.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "node/handoff_messages.h"
@@ -37,11 +36,37 @@ TEST(PlannedMove, AwaitsACommitThatTakesSeconds) {
   ExpectAMoveToAwaitACommit(InOwnStripes(plan), 4s);
 }
 
-// A holder gets 5 s for each append.
-TEST(OpenBug, AHedgedBatchIsNotCommittedIfEverySyncTakesFourSeconds) {
-  const Plan plan = QuietSite({1, 2}, 5);
-  if (plan.options.open_log.landing_bytes == 0) GTEST_SKIP();
-  EXPECT_NONFATAL_FAILURE(ExpectAMoveToAwaitACommit(plan, 4s), "too few nodes");
+// Its hedges queue on the same disks, so a holder answers only after several syncs.
+TEST(PlannedMove, AwaitsAHedgedBatchIfEverySyncTakesFourSeconds) {
+  ExpectAMoveToAwaitACommit(QuietSite({1, 2}, 5), 4s);
+}
+
+TEST(SlowSyncs, OnEveryDiskStopNoWritesForGood) {
+  for (const auto& [code, nodes] : {std::pair{Code{1, 2}, 3}, {{1, 2}, 4}, {{10, 4}, 16}}) {
+    for (const Duration sync_time : {4s, 7s}) {
+      SCOPED_TRACE(fmt::format("{} nodes, {} s", nodes, sync_time / 1s));
+      Scenario scenario(QuietSite(code, nodes));
+      Site& site = scenario.primary();
+      scenario.Write(3);
+      scenario.RunFor(15s);
+      for (Node& node : site.nodes()) {
+        node.machine.drive().sync_time = sync_time;
+      }
+      std::string outcomes;
+      for (int i = 0; i < 8; ++i) {
+        const auto write =
+            scenario.Begin(site, scenario.Owner(site), Clients::Request::kBlindWrite);
+        outcomes += scenario.Attempt(write.Get()).ok() ? '+' : '-';
+        scenario.RunFor(10s);
+      }
+      // A sync that outlasts the first timeout has to be learned.
+      EXPECT_TRUE(outcomes.ends_with(sync_time < 5s ? "++++++++" : "++++")) << outcomes;
+      for (Node& node : site.nodes()) {
+        node.machine.drive().sync_time = sim::Drive::kSyncTime;
+      }
+      scenario.Finish();
+    }
+  }
 }
 
 TEST(PlannedMove, GoesAheadOnceACommitHasBeenGivenUp) {

@@ -125,6 +125,56 @@ TEST(StuckLog, NeedsNoStreamAfterAHandoffBelowFullWidth) {
   ExpectReadsAfterAHandoffBelowFullWidth(QuietSite({1, 2}, 4));
 }
 
+// Two of four nodes die and a third restarts, so the streams that they owned wait for them.
+TEST(StuckLog, NeedsNoStreamAfterItsOwnerDiesBelowFullWidth) {
+  for (const bool is_stored : {true, false}) {
+    for (size_t survivor = 1; survivor < 4; ++survivor) {
+      SCOPED_TRACE(fmt::format("{} {}", is_stored, survivor));
+      Scenario scenario(QuietSite({1, 2}, 4));
+      Site& site = scenario.primary();
+      scenario.Write();
+      scenario.RunFor(15s);
+      const std::vector<Node*> holders = scenario.Holders(site);
+      const Position last = scenario.Write(3);
+      if (is_stored) scenario.RunFor(10s);
+      for (Node* node : std::span(holders).subspan(1)) {
+        node->machine.Crash();
+      }
+      site.Boot(*holders[survivor]);
+      scenario.RunFor(20s);
+      holders[0]->machine.Crash();
+      scenario.RunFor(20s);
+      site.Boot(*holders[0]);
+      scenario.RunFor(20s);
+      const ReadLogEntries request{.log = kLog, .from = last, .sure_only = true};
+      ASSERT_TRUE(scenario.Attempt(site.CallOwner(kLog, request)).ok()) << scenario.Describe();
+      EXPECT_GE(scenario.Status(site).last, last);
+      scenario.Finish();
+    }
+  }
+}
+
+// Its ends are in etcd meanwhile, and must not cut off what it commits afterwards.
+TEST(StuckLog, GoesOnWithItsOwnerAfterARest) {
+  Scenario scenario(QuietSite({1, 2}, 3));
+  Site& site = scenario.primary();
+  scenario.Write();
+  scenario.RunFor(5s);
+  scenario.Write(3);
+  const Epoch epoch = scenario.Status(site).epoch;
+  AnyButTheOwner(scenario, site).machine.Crash();
+  scenario.RunFor(20s);
+  site.BootStopped();
+  const Position last = scenario.Write();
+  EXPECT_EQ(scenario.Status(site).epoch, epoch);
+  for (Node& node : site.nodes()) {
+    node.machine.LosePower();
+  }
+  site.BootStopped();
+  EXPECT_GE(scenario.ReadAll(site), last);
+  scenario.Finish();
+}
+
 TEST(StuckLog, IsClaimedByAnotherIfItsHeirCannotReachEtcd) {
   for (size_t cut = 0; cut < 5; ++cut) {
     Scenario scenario(QuietSite({1, 2}, 5));

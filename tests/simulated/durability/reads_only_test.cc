@@ -611,11 +611,14 @@ bool LastNodeShowsItAfterARestart(Duration runs_on) {
   return scenario.Attempt(dr.CallOwner(kLog, request)).ok();
 }
 
-TEST(OpenBug, TheLastNodeOfAStandbyServesNothingAfterARestart) {
-  for (const Duration runs_on : {0s, 60s}) {
-    const bool is_shown = LastNodeShowsItAfterARestart(runs_on);
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_shown), "is_shown");
-  }
+TEST(ReadsOnly, TheLastNodeOfAStandbyServesAfterARestart) {
+  EXPECT_TRUE(LastNodeShowsItAfterARestart(60s));
+}
+
+// Its disk may be an old one, and nothing in reach could tell.
+TEST(OpenBug, TheLastNodeOfAStandbyServesNothingIfItRestartsAsTheOthersDie) {
+  const bool is_shown = LastNodeShowsItAfterARestart(0s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_shown), "is_shown");
 }
 
 TEST(ReadsOnly, APrimaryShipsItsBacklogOnceItsPeerIsBack) {

@@ -379,6 +379,27 @@ TEST_F(EtcdThatRestarts, VouchesWithinTheTolerance) {
   EXPECT_TRUE(Answers());
 }
 
+// The nodes that hold nothing of the log are enough for a stripe, so they must be asked too.
+TEST(EtcdThatRestartsInALargeSite, VouchesWithinTheTolerance) {
+  for (const auto& [code, nodes] : {std::pair{Code{1, 2}, 9}, {{10, 4}, 30}}) {
+    Scenario scenario(QuietSite(code, nodes));
+    Site& site = scenario.primary();
+    scenario.Write(3);
+    scenario.RunFor(15s);
+    const std::vector<Node*> holders = scenario.Holders(site);
+    Node& owner = scenario.Owner(site);
+    for (Node* node : std::span(holders).last(code.m)) {
+      node->machine.Crash();
+    }
+    for (size_t member = 0; member < sim::Etcd::kMembers; ++member) {
+      site.etcd().Restart(member);
+    }
+    const auto served = owner.Find(Scenario::kLog);
+    const auto answer = scenario.Attempt(owner.machine.Call(served->ConfirmLast()));
+    EXPECT_TRUE(answer.ok()) << nodes << " nodes: " << answer.error().what();
+  }
+}
+
 TEST_F(EtcdThatRestarts, VouchesOnceTheHoldersHaveSince) {
   Restart(3);
   scenario_.RunFor(1min);
