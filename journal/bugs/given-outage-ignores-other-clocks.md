@@ -8,6 +8,8 @@
 
 **Fix** It is compared with the earliest of that date, most of the machines' clocks and the peers' clocks. The verb takes those from the readings that `status` uses, so no message changed.
 
+**Wrong guesses** A reading had only the peer that was heard last, so an attacking model hid a right peer behind a wrong one. It now has the earliest; only that model's script shows this. And the test's two sites shared one file of skew, so it failed in four of six runs.
+
 **Test** `test_a_length_that_a_peers_clocks_deny_needs_force` and `test_a_length_that_the_machines_clocks_deny_needs_force`.
 
 **Cost** If a peer's clocks are behind, a right length needs `--force`.

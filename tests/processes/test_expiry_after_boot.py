@@ -20,7 +20,7 @@ def power_off(site):
 
 def power_on(site, skew_ms):
     """Returns a client, once the site serves again with its clocks so far on."""
-    skew = site.dir / "skew"
+    skew = site.dir / f"{site.name}.skew"
     skew.write_text(str(skew_ms))
     for node in site.processes("node"):
         site.start(node, options=("--clock-skew-file", skew))
@@ -129,7 +129,7 @@ def test_a_length_that_the_machines_clocks_deny_needs_force(init_site):
     site = init_site("east", "--role", "primary", "--nodes", 3, "--logs", 1).start_all()
     site.client().call("SET", "lease", "held", "EX", 3600)
     boot_later(site, TEN_HOURS_MS).call("SET", "later", 1)
-    (site.dir / "skew").write_text("0")
+    (site.dir / "east.skew").write_text("0")
     wait_until(lambda: all((node["clock_ahead_ms"] or 0) < -OUTAGE_MS
                            for node in site.status()["nodes"]), "the corrected clocks")
     assert "--force" in site.run("settle-outage", "--outage", "9h", "--yes", expect=1).stderr

@@ -25,7 +25,11 @@ NodeReading Reporter::Read() {
   reading.processes = DigestOfProcesses(core_.cluster().view());
   if (!clock.agreed()) return reading;
   reading.clock_ahead_ms = WallNow() - clock.Civil();
-  if (const auto peer = clock.Peer()) reading.peer_ahead_ms = peer->machines_ms - clock.Civil();
+  if (clock.Peer()) {
+    // Of several, one that is behind matters most: it limits how long an outage can have been.
+    const MsRange peers = clock.PeersAheadOfDate();
+    reading.peer_ahead_ms = ClocksAgree(peers.least_ms, 0) ? peers.most_ms : peers.least_ms;
+  }
   return reading;
 }
 
