@@ -922,3 +922,49 @@ No other model has checked these changes.
 - Still weaker: the scrub's 200 ms, the five dates of `Stamps.BelowTheirLevel...`, the script's limit on long strings, two tests of imports, the follower's lost manifest, and the failed pause.
 - A site now changes its own settings, to note its reign's age, and that ends its logs' grants. So the fixture of commits through streams first waits 5 s if there are two sites. And two `LostEnd` tests, which put a whole standby back, tell the watch of grants to forget what it had promised.
 - The tests that came with the ages of reigns, and the tests of stamps that they replace, landed after the review.
+
+### The review up to 99007bf5
+
+A model that wrote none of these changes read every diff of an existing test, fixture, simulator check and model from 8e86b810 to 99007bf5, and in 6f9eeaeb.
+It built and ran nothing, so each risk of a chance failure comes from reading.
+
+| Change | Verdict | What would restore or mend it |
+| --- | --- | --- |
+| `TwoPromotions.TheLaterStandsThoughTheEarlierReturns...` was deleted. | **Weaker.** The old test was right for the old promise. No test now runs its faults. | Keep its steps, and expect that the operator chooses. |
+| `TheLaterStandsThroughBootsWithRightClocks` now expects both sites to stop. `stamps.pml` no longer wants right dates to be uncontested. | **Weaker on availability.** The old test was right for the old promise. This is a cost of [the fix](bugs/a-sites-clocks-order-promotions.md). The model is stricter on safety, and has switchovers. | |
+| The simulator's `Rivalry` promotes the winner again if it has stopped after a guess. | **Weaker on availability,** for the same reason. It takes the program's own record for proof of a guess, so a needless guess passes. With no stored ages, any two stamps count as guessed. | Allow it only after a boot, or before `upgrade finalize`. |
+| `chaos` gives `--force` when it promotes a deposed site. | **Weaker.** It would no longer notice a needless refusal there. The old step could now be refused rightly. | Try without the flag first, and accept only that refusal. |
+| `Jump.OfTheStandbyThatABootCorrects...` wants a live key to be in doubt until the outage is settled. | **Weaker on availability.** The key used to be served with no operator, and that answer was right. This is a cost of [the fix](bugs/promoted-peer-forgets-that-the-dates-differed.md). It is as strict about early and late expiry. | |
+| `test_the_largest_value_stays_within_the_least_memory` stores 512 KiB, and wants 16 MiB refused. | **Weaker in its load,** since the promise is narrower. The old test was right. The peak's limit is the same, and five kinds of request try it. | |
+| `test_many_clients_read_the_largest_values...` limits only DR's memory. | **Weaker** for the primary, which would now refuse the value. As strict for the reads. | |
+| `test_recover_needs_no_eviction_if_a_third_node_had_joined_late` must pass, but first waits for new directories. | **Weaker in its timing,** and stricter in its verdict. The old test could not fail on a wait, and waiting is right just after the join. A simulated test still checks that window, for a restart. | |
+| The fixture of `test_moves_under_clients.py` reads a slot map. | **Weaker in its load.** Its scanners no longer come from a host with an old map or none. Only tests over fakes have those. | |
+| `FilteredSite` makes its filtered peer a receiver. | **Weaker on availability.** A filtered peer that may lead now holds up all keys. The old expectation was unsafe, as `ReplacedPrimary.ConfirmsNoKey...` shows. | |
+| `AWatchThatItsClientEndedStopsNothing` ends with `DECR`, not `INCR`. | **Weaker.** The same transaction after a reset is now refused once, on purpose. A new test holds it to once. | |
+| A `Crowd` excuses only a site that rejoins or is promoted consistently. | Stricter, since no watermark or trim was checked before. **Weaker in one way:** that site's ledger now allows stale answers too. The `Crowd` never ends either excuse, even if the command is refused. | End both once the command has ended and the site has caught up. |
+| `OpenBug.AWaitOvertakesARedirectedWrite...` waits 5 s, not 1.1 s. | **Weaker in its timing,** to show what is left of the bug. `AnnouncedWrite.*` must pass for a retry after 2 s. | |
+| The fixture of commits through streams first waits 5 s if there are two sites. | **Weaker in its timing.** The tests need a grant that lasts, so the wait is fair. Their faults no longer come while two sites first meet. | Run one of them with no wait. |
+| `test_an_import_that_halts_in_its_pause...` accepts a refusal, and then cuts over again. | **Weaker,** as the last review advised. The old test needed a fast machine. The source must still stay open, and the data must match. | |
+| Two `LostEnd` tests make the watch of grants forget what the standby promised. | **Weaker** in that check, for one log of one site. The check was wrong there, since the test itself erases those entries. | |
+| `TwoSources.AStandbyDoesNotShipAgain...` lets the primary go back, and adds a takeover. | Stricter. The test puts that site's disks back, and its `Crowd` had excused every site. | |
+| `test_a_connection_does_not_page_on...` wants one error on a new connection, and then both pages. | Stricter. The old test accepted a silent read across a fork. | |
+| `WaitTest.AWaitWithAnEra...` expects 0 where the wait names a peer. | Stricter. The old answer was the bug. | |
+| The expected failures for passwords, killed restores, trimmed replays, double moves, replaced primaries, two promotions, a branch's outage, receivers and a removed peer must now pass. | Stricter, with the same faults. | |
+| `OpenBugOfWatches.ASecondWatchHidesALostOne` must pass, but moves the log instead of dropping the connection. | As strict. `TransactionsOfOtherKindsDoNotUseItUp` has the dropped connection. | |
+| `Replays.KeepAKeyHidden...`, `LeaveOutATrimmedWrite...`, the tests of a filtered copy, of clones and of a peer at another's address | Stricter. Each has more cases or checks. | |
+| `awaiting.pml`, `roles.pml` and the table of roles | Stricter. Each gains a property or a case, and loses none. | |
+| `WordOfAPrimary.IsNotStored...` expects a peer to count only from finalizing. | Stricter. The old value vouched for a peer that might be behind. | |
+| The tests that were restored after the last review, and the marks that now name their exception | Stricter, as that review asked. The steadier wait for scans is as strict. | |
+| `Renouncing.IsRefused...` lacks the level, not the room. | As strict. There is now room for more reigns, and a new test rejoins three times. | |
+| `test_a_replaced_primary_that_kept_a_replica...` has new steps. | Stricter. The old steps remain as an expected failure, under another name. | |
+| `LoneMember` writes its first record through another store. | As strict. A new test covers that writer. | |
+| The simulated drive's `Allocate` resizes a file at once, with no sync. | As strict about room, and it now shrinks a file as the real one does. The new size always survives a power cut, which the real one does not promise. | |
+| `tests/formats/0.4.1.txt` changes or drops fields. | As strict. No release wrote them. | |
+| `LostTail.AStandbyIsNotReadShort...` must pass, after 50 s and not 6 s. | Stricter. It briefly had 70 s, which is now an expected failure. `arrears.pml` leaves that timer out, and says so. | |
+| The expected failures for slow syncs, a standby's last node and the return of the true disks must now pass. | Stricter, with the same faults. A last node that restarts at once keeps its expected failure. | |
+| The repair rig can note damage, the fake router can wait, and simulated nodes finish a killed `recover`. | As strict. The first two are off by default, and the third follows the program. | |
+| Two expected failures of `SCAN` became tests that read a slot map. | It was weaker, since both bugs remain for a scanner that reads none. | Restored in 79e777f3. |
+| New: `PowerCutOfFour.UnderLoadLeavesTheLogsWritable...` | It lets 4 of 16 seeds wait, so it shows less than its name says. | Check that each wait follows a late holder. |
+| New: `test_a_replaced_primary_that_kept_a_replica...` | **May fail on a slow machine, rarely.** It orders one failover, and Sentinel may abandon that. | Mended: it orders it again. |
+| New: `test_clones.py` with 12 nodes | **May fail on a slow machine.** It names six nodes that may not have joined yet. | Mended in 40c30fae. |
+| New: the wait for directories in `test_absent_holders.py` | **May fail on a slow machine.** A move that an earlier node's start caused can end the wait. | Partly mended: it waits for four nodes. Also wait until the directories stay put. |

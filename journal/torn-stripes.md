@@ -61,7 +61,7 @@ Only n-o answer. So a takeover is safe and prompt exactly if c > f+o. With c = 3
 | --- | --- |
 | **Commit the open extent on five holders,** and keep three once it is sealed | Works. Any one block decodes, and three that lack it may drop it, with two off. It is the shorter code's idea, and takes one round. It needs five nodes up, and two thirds more bytes for each commit. [Built](bugs/3x-log-waits-after-a-power-cut.md), with a sixth that may be late. |
 | Commit on three, and then a trailer on five | Works by the same count, with small blocks on the other two, at a second round. Not built. |
-| Commit on all four of today's holders | Bears one that is off, by the same count. No late holder could then be passed over without etcd. [Built later](bugs/four-nodes-wait-after-a-power-cut.md). |
+| Commit on all four of today's holders | Bears one that is off, by the same count. No late holder could then be passed over. Not built. |
 | A mark in etcd before each reply | The only way on three nodes, where it would gain only reads. Writes would stop whenever etcd does. Not built. |
 | Count a holder that is off among the two that may forget | Prompt, but two disks that went back and one that is off would then give a false nil, with only m blocks lost. A weaker promise. |
 

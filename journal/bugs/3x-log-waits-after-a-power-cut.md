@@ -14,7 +14,7 @@
 | 5 | 4 | 1 |
 | 6 or more | 5 | 2 |
 
-**What is left** Four nodes [have since been mended](four-nodes-wait-after-a-power-cut.md), at a part of the price below. That page also proves the other waits. At the time, it was: four nodes with one off, and five with two. A takeover can do without o holders only if each commit was on [o+3](../torn-stripes.md#can-3x-be-helped), which there means on every node. Any one late node would then hold up every log. A dead one would stop all writes until etcd had recorded narrower extents, and for as long as etcd was down. That gives up two promises, in a far more common fault, so it was judged worse. `Hiccup.*` holds four nodes to the first, and `PowerCutOfCopies.CostsNoWriteAWaitForADeadHolderOrForEtcd` five to both. Larger sites still wait if their nodes [stop one by one](3x-log-waits-after-an-uneven-power-cut.md), or are in [uneven domains](3x-log-waits-in-uneven-domains.md).
+**What is left** Four nodes with one off, and five with two. A takeover can do without o holders only if each commit was on [o+3](../torn-stripes.md#can-3x-be-helped), which there means on every node. Any one late node would then hold up every log. A dead one would stop all writes until etcd had recorded narrower extents, and for as long as etcd was down. That gives up two promises, in a far more common fault, so it was judged worse. `Hiccup.*` holds four nodes to the first, and `PowerCutOfCopies.CostsNoWriteAWaitForADeadHolderOrForEtcd` five to both. Larger sites still wait if their nodes [stop one by one](3x-log-waits-after-an-uneven-power-cut.md), or are in [uneven domains](3x-log-waits-in-uneven-domains.md).
 
 **Test** `PowerCutOfCopies.*`, of which the first two failed before on 5, 6 and 9 nodes. `takeover.pml` with `K=1 M=2 W=2 S=1 RECOVERERS=1` has no failure in 10,700,810 states, nor with `W=1` in 3,192,525. With `ONE_MORE_OFF` it is stuck. `DamagedHoldersOfSix.*` damages two of the five that committed a write, and fails if three that lack it may drop it. The simulator now counts a stripe as stored only on its quorum, and a third of its `3x` sites have six to eight nodes. `test_a_3x_primary_opens_after_a_power_cut_with_two_nodes_off`, on five nodes, is still expected to fail.
 

@@ -1,10 +1,10 @@
-# A 3x site of four nodes served nothing after a power cut if one stayed off
+# A 3x site of four nodes serves nothing after a power cut if one stays off (open)
 
 **Found by** a model that listed the documents' caveats. The manual's own example has four nodes.
 
 **Cause** A commit needed three of four holders. Two of those may come back with old disks, so the three that answer could not rule out a write that only the fourth still has.
 
-**Fix** A log on four holders is *unanimous*: its commits wait for all four, and its pointer in etcd says so. Three holders that know the extent, and have no trace of a stripe, then drop it.
+**Attempt** This was built in 99007bf5, with its tests and a Spin model, and taken out again. A log on four holders is *unanimous*: its commits wait for all four, and its pointer in etcd says so. Three holders that know the extent, and have no trace of a stripe, then drop it.
 If a holder is late, the owner first takes that word back in etcd, and then commits on three. It gives the word again once the holder has caught up. `recover` drops the word, since it may come from a backup.
 
 **Invariant** While the pointer says so, every holder has each stripe that anything has relied on.
@@ -17,10 +17,13 @@ Five holders could do without two in the same way. But a write would then wait w
 
 A client now gets the reason, with the nodes' names. Once a takeover has waited for `clients.handoff_hold`, that error comes at once.
 
-**Test** `PowerCutOfFour.*`, of which all three failed before, and `testkit/model/unanimity.pml`. For the error, `test_a_client_is_told_which_node_a_log_waits_for`.
+**Why it was taken out** It opened 16 of 16 real power cuts. But an attacking model paused one node while etcd was down, and writes stayed stopped after it resumed. That breaks a promise in a commoner fault.
+By reading, a standby could also give the word while its last stripe was on three holders only. And `DamagedHolders.NeverShorten...` and `ShippingByNode.TakesOneCommitARound...` passed only because the word waited for a second after a log opened. Neither was traced.
+
+**Test** `OpenBug.ALogWaitsAfterAPowerCutOfFourWithOneOff`. For the error, which stays, `test_a_client_is_told_which_node_a_log_waits_for`.
 
 **Wrong guesses** That a log could take 250 ms to give its word again: the sixth simulated power cut fell into such a gap. And that it could give it at once: the commit that waited had not woken yet, and so waited anew.
 The test under load first demanded that all 16 cuts open. It now allows four to wait, since a cut can fall into a hiccup.
 
-**Cost** It needs level 3, and concerns only logs with exactly four holders. A commit syncs four blocks instead of three, and waits for the slowest, for up to about 15 ms. A later holder costs two writes to etcd.
+**Cost of the attempt** It needs level 3, and concerns only logs with exactly four holders. A commit syncs four blocks instead of three, and waits for the slowest, for up to about 15 ms. A later holder costs two writes to etcd.
 If a holder fails while etcd is down or electing a leader, writes wait for etcd. So the death of the machine with etcd's leader now pauses every log for that election. Throughput was not measured.

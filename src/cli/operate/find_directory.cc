@@ -156,8 +156,6 @@ class Finder {
     if (old.directory.id == directory) {
       found_.pointer = old;
       found_.pointer->doubt.reset();
-      // It may be from a backup, and have been lifted since.
-      found_.pointer->unanimous.reset();
       return;
     }
     found_.trace = "etcd knew of a later directory than any that is left";

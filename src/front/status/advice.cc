@@ -363,9 +363,6 @@ void AdviseOnPowerCuts(const Report& report, AdviceList& advice) {
   const size_t may_stay_off = holders - std::min(holders, code.width() + MostLate(code));
   const std::string when =
       may_stay_off >= code.m ? "nodes stay off, and the power did not fail everywhere at once"
-      : holders == code.width() + 1
-          ? "any node stays off, unless that is just one, and all were quick until the power "
-            "failed everywhere at once"
       : may_stay_off == 0
           ? "any node stays off"
           : "more than " + CountText(may_stay_off, "node stays", "nodes stay") + " off";

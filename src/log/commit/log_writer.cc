@@ -90,7 +90,7 @@ std::vector<LogExtent> LogWriter::unsealed() const {
 Task<> LogWriter::CatchUpExtras() {
   open_->CatchUpExtras();
   const Instant give_up = Now() + context_.options.slow_holder;
-  while (!open_->IsOnAllHolders() && Now() < give_up) {
+  while (open_->Whole().count() < open_->extent().holders.size() && Now() < give_up) {
     co_await Sleep(5ms);
   }
 }

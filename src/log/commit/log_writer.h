@@ -35,8 +35,6 @@ class LogWriter {
   bool stuck() const { return directory_.rests() || (open_->failed() && !spare_); }
   // Whether a stripe is on its way to the holders.
   bool is_committing() const { return is_committing_; }
-  // Whether the directory knows its open extent, and each of its holders has every stripe.
-  bool IsOnAllHolders() const { return !left_ && open_->IsOnAllHolders(); }
   // How much is committed in the directory's open or spare extent.
   uint64_t LengthOf(const Extent& recorded) const;
   const Extent& open() const { return open_->extent(); }

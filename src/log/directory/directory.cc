@@ -79,19 +79,6 @@ Task<> Directory::RecordMark() {
   if (former_.empty() && !frozen_ && !rests_) co_await MovePointer(&context_.node->marks);
 }
 
-Task<> Directory::RecordUnanimity(bool is_unanimous) {
-  is_unanimous_ = is_unanimous;
-  const auto turn = co_await moving_pointer_.Lock();
-  // The pointer may still say the opposite, and no commit may finish anyway.
-  if (frozen_) co_await context_.UntilClosed();
-  auto pointer = UnpackMeta<Pointer>(context_.claim.pointer());
-  pointer.unanimous.reset();
-  if (is_unanimous) pointer.unanimous = true;
-  co_await context_.claim.MovePointer(PackMeta(pointer));
-}
-
-bool Directory::IsOnAllHolders() const { return former_.empty() && writer_->IsOnAllHolders(); }
-
 Task<> Directory::Rest(Pointer with_ends) {
   HARBOR_CHECK(MayRest() && with_ends.ends);
   rests_ = abandoned_ = true;
@@ -119,8 +106,7 @@ uint64_t Directory::NamedLength() const {
 Position Directory::Mark() const { return IsWhole(state(), context_.mark()) ? context_.mark() : 0; }
 
 Task<> Directory::MovePointer(JointCommits* joint) {
-  Pointer pointer{.directory = writer_->extent(), .committed = Mark()};
-  if (is_unanimous_) pointer.unanimous = true;
+  const Pointer pointer{.directory = writer_->extent(), .committed = Mark()};
   co_await context_.claim.MovePointer(PackMeta(pointer), joint);
 }
 

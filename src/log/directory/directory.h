@@ -29,11 +29,6 @@ class Directory {
   // pass for a shorter log. Waits for as long as etcd is down. Throws kFenced.
   Task<> RecordMark();
 
-  // Says in etcd whether the log is unanimous. Waits and throws likewise.
-  Task<> RecordUnanimity(bool is_unanimous);
-  // Whether the pointer names the extent in use, and each of its holders has every edit.
-  bool IsOnAllHolders() const;
-
   // A log that rests commits nothing, here or anywhere, until it has moved to a new directory. So
   // its ends can be recorded in etcd while it still serves reads. It moves once there are nodes.
   bool rests() const { return rests_; }
@@ -88,7 +83,6 @@ class Directory {
   bool frozen_ = false;
   bool rests_ = false;
   bool awaits_nodes_ = false;  // Between two tries at a move.
-  bool is_unanimous_ = false;  // What the next pointer says.
   bool move_now_ = false;
   Mutex moving_pointer_;
   Signal work_;

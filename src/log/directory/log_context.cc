@@ -44,7 +44,7 @@ Task<std::unique_ptr<ExtentWriter>> LogContext::OpenExtent(
       kind == StreamKind::kLog && cluster.settings().code.k == 1 && !IsLandingStream(claim.log());
   const FeedOptions feeding{
       Priority::kCommit, options.slow_holder,
-      hands_over ? std::min(options.hand_over_after, options.slow_holder / 2) : 0s, &unanimity};
+      hands_over ? std::min(options.hand_over_after, options.slow_holder / 2) : 0s};
   std::vector<NodeId> missing;  // From the attempts so far.
   Narrowing narrowing(cluster, node->holders_short);
   const Instant give_up = Now() + kOpeningPatience;

@@ -97,7 +97,6 @@ class LogContext {
   UnfinishedExtents unfinished;
   DeleteRation deletes{cluster};
   UnsureKeys unsure;
-  Unanimity unanimity;
   StepTimes steps;
 
  private:

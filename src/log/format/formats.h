@@ -65,8 +65,7 @@ struct Pointer {
   // Of a landing stream that was taken over for reads, which writes no directory. So whatever one
   // lander has told an heir of these, every later one tells too.
   Mishaps mishaps;
-  Added<bool> unanimous;  // See Unanimity.
-  HARBOR_FIELDS(directory, ends, committed, doubt, mishaps, unanimous);
+  HARBOR_FIELDS(directory, ends, committed, doubt, mishaps);
 };
 
 constexpr uint8_t kStripeFormatVersion = 1;

@@ -11,29 +11,6 @@ constexpr Duration kNewNodeInterval = 500ms;
 // Nodes that only restart are back sooner, and a rest costs a new directory.
 constexpr Duration kRestAfter = 2s;
 constexpr Duration kLookInterval = 250ms;
-// Each try at unanimity may hold up one commit, and write to etcd twice. These give their mean
-// interval and their burst.
-constexpr Duration kLeastTryInterval = 100ms;
-constexpr Duration kTryIntervalPerLog = 10ms;
-constexpr int kTriesAtOnce = 8;
-// Other logs' takeovers go first at etcd.
-constexpr Duration kFirstTryAfter = 1s;
-
-Task<> UntilInTheWay(Unanimity& unanimity) {
-  while (!unanimity.is_in_the_way()) {
-    co_await unanimity.changed().Wait();
-  }
-}
-
-// A busy log's last holder may never be found level with the others, so this gives up.
-Task<> AwaitLateHolders(LogWriter& writer, const Directory& directory) {
-  for (Duration pause = 2ms; pause < kLookInterval; pause *= 2) {
-    if (writer.IsOnAllHolders() && directory.IsOnAllHolders()) co_return;
-    const Instant look_again = Now() + pause;
-    co_await FirstOf(writer.CatchUpExtras(), Pause(pause));
-    co_await SleepUntil(look_again);
-  }
-}
 
 bool HasTooFewNodes(const View& view) {
   const auto is_alive = [](const auto& entry) { return entry.second.Alive(); };
@@ -59,9 +36,7 @@ LogStore::LogStore(LogContext& own_context, TakenOver& taken, Repairer& repairer
   upkeep_.Spawn(CloseOnDoubtedStream(context, state().ancestors));
   upkeep_.Spawn(context.writable() ? KeepMark(std::move(last_change)) : CloseOnceWritable());
   if (!taken.asked.empty()) upkeep_.Spawn(CloseOnceANodeStarts(std::move(taken.asked)));
-  if (!context.writable()) return;
-  upkeep_.Spawn(RestBelowFullWidth());
-  upkeep_.Spawn(KeepUnanimous());
+  if (context.writable()) upkeep_.Spawn(RestBelowFullWidth());
 }
 
 LogStore::~LogStore() { context.SetRepair(nullptr); }
@@ -75,7 +50,6 @@ std::optional<Pointer> LogStore::Freeze() {
 
 Pointer LogStore::PointerWithEnds(uint64_t directory_length) const {
   auto pointer = UnpackMeta<Pointer>(context.claim.pointer());
-  pointer.unanimous.reset();
   pointer.ends = {.directory = {directory_length}, .open = {writer->LengthOf(*state().open)}};
   if (state().spare) pointer.ends->spare = {writer->LengthOf(*state().spare)};
   if (add_landed) add_landed(*pointer.ends);
@@ -98,41 +72,6 @@ Task<> LogStore::RestBelowFullWidth() {
     Pointer pointer = PointerWithEnds(directory->NamedLength());
     pointer.committed = directory->Mark();
     co_await directory->Rest(std::move(pointer));
-  }
-}
-
-bool LogStore::NeedsUnanimity() const {
-  return !directory->rests() &&
-         CommitRule(context.cluster.settings().code, writer->open()).NeedsUnanimity();
-}
-
-Task<> LogStore::KeepUnanimous() {
-  Unanimity& unanimity = context.unanimity;
-  const auto logs = static_cast<int64_t>(context.cluster.settings().logs);
-  const Duration interval = std::max(kLeastTryInterval, logs * kTryIntervalPerLog);
-  co_await Sleep(kFirstTryAfter);
-  // A stream's directory learns of a new level only at its next takeover.
-  while (context.cluster.settings().level < FormatLevel::kSafeguards) {
-    co_await context.cluster.changed().Wait();
-  }
-  for (Instant next = Instant::min();;) {
-    while (!NeedsUnanimity()) {
-      co_await directory->changed().Wait();
-    }
-    co_await AwaitLateHolders(*writer, *directory);
-    unanimity.Bind();
-    co_await FirstOf(writer->CatchUpExtras(), UntilInTheWay(unanimity));
-    if (!unanimity.is_in_the_way() && writer->IsOnAllHolders() && directory->IsOnAllHolders()) {
-      co_await directory->RecordUnanimity(true);
-      while (!unanimity.is_in_the_way() && NeedsUnanimity()) {
-        co_await unanimity.changed().Wait(NextTick(kLookInterval));
-      }
-      co_await directory->RecordUnanimity(false);
-    }
-    unanimity.Lift();
-    next = std::max(next, Now() - kTriesAtOnce * interval) + interval;
-    // The commit that waited must finish first, or its late holder would not seem to be behind.
-    co_await SleepUntil(std::max(next, Now() + 1ms));
   }
 }
 

@@ -39,8 +39,6 @@ class LogStore {
  private:
   Pointer PointerWithEnds(uint64_t directory_length) const;
   Task<> RestBelowFullWidth();
-  bool NeedsUnanimity() const;
-  Task<> KeepUnanimous();
   Task<> KeepMark(std::function<Position()> last_change);
   Task<> CloseOnceWritable();
   Task<> CloseOnceANodeStarts(std::set<Incarnation> asked);

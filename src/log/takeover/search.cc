@@ -48,7 +48,6 @@ class Search {
       : context_(context), intent_(intent), gate_(gate) {}
 
   Task<Searched> Run(Pointer pointer) {
-    was_unanimous_ = pointer.unanimous.value_or(false) && !pointer.doubt;
     Inheritance& found = searched_.found;
     const Pointer::End* recorded = pointer.ends ? &pointer.ends->directory : nullptr;
     Recovered directory = co_await Recover(pointer.directory, recorded);
@@ -94,7 +93,7 @@ class Search {
   Task<Recovered> Recover(Extent extent, const Pointer::End* recorded, bool is_long = false) {
     const bool last_in_etcd = recorded != nullptr && recorded->last_payload;
     const bool reads_only = intent_ == Intent::kReadOnly;
-    ExtentEnd end{.hear_all = reads_only, .is_long = is_long, .was_unanimous = was_unanimous_};
+    ExtentEnd end{.hear_all = reads_only, .is_long = is_long};
     if (recorded != nullptr && recorded->may_lose_last) {
       extent.length = recorded->last_offset;
       end.at_most = recorded->length;
@@ -158,7 +157,6 @@ class Search {
   LogContext& context_;
   const Intent intent_;
   LossGate& gate_;
-  bool was_unanimous_ = false;
   Searched searched_;
 };
 

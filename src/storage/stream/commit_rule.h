@@ -13,7 +13,6 @@ namespace harbor {
 //
 //   Extent                     How                 What it costs
 //   Whole copies               A larger quorum     One more holder for each that may stay off
-//   Four whole copies          Unanimity           A write to etcd, to do without a late holder
 //   A coded landing stream's   A shorter code      Bytes, which it keeps for seconds
 //   Any other coded one        Trailers            A second round of syncs
 class CommitRule {
@@ -45,10 +44,6 @@ class CommitRule {
   // The same, if so many lack it or are evicted, and so many of those know the extent but have no
   // trace of the stripe. This holds only while at most m disks have lost data.
   bool IsRuledOutByLack(size_t lacking, size_t witnesses) const;
-  // The same, if every holder had each stripe that anything relied on.
-  bool IsRuledOutByUnanimity(size_t witnesses) const { return witnesses > lost_disks_; }
-  // Whether only that lets a takeover do without any holder after a power cut.
-  bool NeedsUnanimity() const { return code_.k == 1 && slack() > 0 && quorum() == lost_disks_ + 1; }
 
  private:
   Code code_;

@@ -176,8 +176,7 @@ bool ExtentJudge::TooManyLack(size_t nth) const {
     if (!lacks || !answers_[i]->length || !ReadItsEnd(i)) continue;
     if (!HasTraceOf(nth, answers_[i]->copy, extent_.id, offset_)) ++witnesses;
   }
-  return rule_.IsRuledOutByLack(lacking, witnesses) ||
-         (end_.was_unanimous && rule_.IsRuledOutByUnanimity(witnesses));
+  return rule_.IsRuledOutByLack(lacking, witnesses);
 }
 
 }  // namespace harbor

@@ -30,7 +30,6 @@ class ExtentJudge {
   //  A holder that is up has not been heard, and may know better             wait
   //  An earlier takeover dropped it                                          drop
   //  m+s+1 lack it or are evicted, and s+1 know the extent but not it        drop
-  //  The log was unanimous, and m+1 know the extent but not it               drop
   //  Otherwise                                                               wait
   //
   // A damaged block is lacked, as is one in a lost sector, but its holder knew the stripe.

@@ -33,7 +33,6 @@ class ExtentWriter {
   std::vector<NodeId> nodes() const;
   // The holders that have synced every committed stripe: k+m or more, once there is one.
   BlockSet Whole() const { return feeds_.Having(extent().length); }
-  bool IsOnAllHolders() const { return Whole().count() == extent().holders.size(); }
   // The extent as it would be sealed now: with the best k+m whole holders, or with all that are
   // whole if fewer than k+m can be trusted to have their copies still.
   Extent Sealed() const;

@@ -2,8 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/members/landing_streams.h"
-#include "core/runtime/promise.h"
+#include "core/runtime/future.h"
 #include "storage/blocks/messages.h"
 
 namespace harbor {
@@ -15,14 +14,6 @@ constexpr int kLongPatienceFactor = 4;
 constexpr size_t kMostQueuedBytes = 8 * kMiB;
 constexpr size_t kMostHeldBackBytes = 256 * kKiB;
 constexpr size_t kMostJoinedBytes = 1 * kMiB;
-// A unanimous commit turns to etcd once it has taken this long, and twice as long as its quorum.
-constexpr Duration kLateAfter = 15ms;
-constexpr Duration kLongestGrace = 100ms;
-// A stream that has been idle so long is most likely being sent a batch that is late already.
-constexpr Duration kIdleTime = 100ms;
-constexpr Duration kGraceOfAHedge = 4ms;
-// Longer than etcd's election. After that, a new extent may be the only way on.
-constexpr Duration kLongestWaitForEtcd = 3s;
 // An answer within this part of its timeout shows that not every disk is slow.
 constexpr int kQuickDivisor = 10;
 constexpr Duration kLongestAppend = 1min;
@@ -64,11 +55,8 @@ HolderFeeds::HolderFeeds(Cluster& cluster, const Extent& extent, FeedOptions opt
 Task<> HolderFeeds::Append(std::vector<Bytes> blocks) {
   HARBOR_CHECK(blocks.size() == feeds_.size() && !blocks[0].empty());
   needed_ = rule_.NeededAt(end_);
-  const bool is_first = end_ == 0;
   end_ += blocks[0].size();
   caught_up_ = 0;
-  const bool may_be_a_hedge =
-      IsLandingStream(feeds_[0].holder.copy.log) && Now() >= started_ + last_times_[1] + kIdleTime;
   started_ = Now();
   trailing_from_.reset();
   for (size_t place = 0; place < feeds_.size(); ++place) {
@@ -76,7 +64,7 @@ Task<> HolderFeeds::Append(std::vector<Bytes> blocks) {
   }
 
   Instant hand_over = started_;
-  if (options_.hand_over_after > 0s && !NeedsAll()) {
+  if (options_.hand_over_after > 0s) {
     const Duration twice_usual = std::min(2 * std::ranges::min(last_times_), ShortPatience());
     hand_over += std::max(options_.hand_over_after, twice_usual);
     SendToQuickest();
@@ -94,24 +82,7 @@ Task<> HolderFeeds::Append(std::vector<Bytes> blocks) {
     const bool notified = co_await settled_.Wait(std::min(hand_over, look));
     if (!notified && caught_up_ < needed_) DropUnhelpful();
   }
-  const Duration took = Now() - started_;
-  last_times_ = {last_times_[1], took};
-  if (is_first || !NeedsAll() || caught_up_ == feeds_.size()) co_return;
-  SendToAll();
-  const Duration grace =
-      may_be_a_hedge ? kGraceOfAHedge : std::clamp(took, kLateAfter - took, kLongestGrace);
-  while (NeedsAll() && caught_up_ < feeds_.size()) {
-    co_await FirstOf(UntilAllHaveIt(), options_.unanimity->AskToLift(grace));
-  }
-}
-
-Task<> HolderFeeds::UntilAllHaveIt() {
-  for (Instant give_up = kNever; caught_up_ < feeds_.size();) {
-    if (fenced_) throw Error(*fenced_);
-    if (Now() >= give_up) Fail(Fault::kUnavailable, "{}", problem_);
-    if (dropped_.any()) give_up = std::min(give_up, Now() + kLongestWaitForEtcd);
-    co_await settled_.Wait(give_up);
-  }
+  last_times_ = {last_times_[1], Now() - started_};
 }
 
 Task<bool> HolderFeeds::AwaitAll() {

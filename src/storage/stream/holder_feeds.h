@@ -5,7 +5,6 @@
 #include "cluster/members/cluster.h"
 #include "core/runtime/scope.h"
 #include "storage/stream/commit_rule.h"
-#include "storage/stream/unanimity.h"
 
 namespace harbor {
 
@@ -21,7 +20,6 @@ struct FeedOptions {
   // With zero, every holder is sent each block at once. Otherwise only as many as are needed, and
   // the rest when those take this long and twice as long as usual, or when much has gathered.
   Duration hand_over_after = 0s;
-  Unanimity* unanimity = nullptr;  // It outlives the feeds.
 };
 
 // Appends to the copies of one extent. Each holder gets its blocks in order, one call at a time, so
@@ -54,8 +52,6 @@ class HolderFeeds {
     bool sending = false;
   };
 
-  bool NeedsAll() const { return options_.unanimity != nullptr && options_.unanimity->binds(); }
-  Task<> UntilAllHaveIt();
   void Queue(size_t place, Bytes block);
   void SendToQuickest();
   void Send(size_t place);

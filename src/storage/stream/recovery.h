@@ -24,7 +24,6 @@ struct ExtentEnd {
   // Its bytes cost more than a round trip, so whole copies are read once and not from each holder.
   // Without `hear_all`, a last stripe that is safe may then seem unsure.
   bool is_long = false;
-  bool was_unanimous = false;  // See Unanimity.
 };
 
 // What is known of the last stripe that decodes, or that lies between the length and a recorded
