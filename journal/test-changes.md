@@ -968,3 +968,5 @@ It built and ran nothing, so each risk of a chance failure comes from reading.
 | New: `test_a_replaced_primary_that_kept_a_replica...` | **May fail on a slow machine, rarely.** It orders one failover, and Sentinel may abandon that. | Mended: it orders it again. |
 | New: `test_clones.py` with 12 nodes | **May fail on a slow machine.** It names six nodes that may not have joined yet. | Mended in 40c30fae. |
 | New: the wait for directories in `test_absent_holders.py` | **May fail on a slow machine.** A move that an earlier node's start caused can end the wait. | Partly mended: it waits for four nodes. Also wait until the directories stay put. |
+
+The tests of unanimous commits have since left with [that attempt](bugs/four-nodes-wait-after-a-power-cut.md). Nothing else that this review asks for has been done.
