@@ -15,6 +15,8 @@ BROKEN_BY = {
     ("marks", "is_marked"): "TRUST_REPLY",
     ("recovered_streams", "loss_is_heeded"):
         "NO_WATCH NO_CHECK OWN_ONLY FIRST_ONLY WITNESS_ONLY LOG_FIRST",
+    ("returned_disks", "has_its_entry"): "REPAIR_DELETES NO_DOUBT",
+    ("returned_disks", "keeps_writes"): "ALWAYS_BACK",
 }
 
 

@@ -4,6 +4,7 @@
 
 #include "core/runtime/for_each.h"
 #include "log/takeover/later_copies.h"
+#include "log/takeover/recovered_streams.h"
 #include "storage/blocks/directory_listing.h"
 
 namespace harbor {
@@ -44,12 +45,20 @@ bool AccountsFor(const DirectorySnapshot& directory, const CopyId& witness) {
          !IsBeyond(witness, LastExtentOf(directory.state));
 }
 
+// Whether a directory that accounts for `witness` may still be too early for `copy`.
+bool ShowsMore(const CopyId& copy, const std::optional<CopyId>& witness) {
+  if (!witness) return true;
+  if (witness->kind == StreamKind::kTable) return copy.epoch >= witness->epoch;
+  return IsBeyond(copy, *witness);
+}
+
 class Finder {
  public:
   Finder(Network& network, const DirectorySearch& search, const LogCopies& copies)
       : network_(network), search_(search), copies_(copies), found_{.failed = copies.failed} {}
 
   Task<FoundDirectory> Run(std::optional<Pointer> old) {
+    if (old) later_blocks_ = LaterBlocksOf(*old);
     if (old && old->doubt && old->doubt->witness && co_await TurnToWitness(*old)) {
       co_return std::move(found_);
     }
@@ -69,7 +78,10 @@ class Finder {
     const DirectorySnapshot& directory = last ? last->replay.directory() : none;
     if (last) Take(directory);
     // A takeover judges a directory that breaks off.
-    if (!(last && last->broken_off) && co_await WentBeyond(directory)) {
+    const std::optional<CopyId> beyond =
+        last && last->broken_off ? std::nullopt : co_await FindBeyond(directory);
+    if (beyond) {
+      found_.witness = beyond;
       found_.trace = last ? "it has blocks that are later than the last directory that is left"
                           : "it has blocks, but no directory is left";
     }
@@ -97,6 +109,11 @@ class Finder {
     found_.pointer = Pointer{directory.self};
     found_.settings = directory.state.settings;
     found_.grant = directory.state.grant;
+    found_.has_returned = later_blocks_ && AccountsFor(directory, *later_blocks_);
+    found_.mishaps = directory.state.mishaps;
+    for (const std::optional<Extent>& extent : {directory.state.open, directory.state.spare}) {
+      if (extent) found_.unsealed.push_back(*extent);
+    }
   }
 
   // If the log has run on beside the witness's history, the order of ids does not say which of the
@@ -120,38 +137,50 @@ class Finder {
     co_return true;
   }
 
-  // Whether some copy can only have been written under a later directory than this one.
-  Task<bool> WentBeyond(const DirectorySnapshot& directory) {
+  // A copy that can only have been written under a later directory than this one.
+  Task<std::optional<CopyId>> FindBeyond(const DirectorySnapshot& directory) {
     const CopyId known = LastExtentOf(directory.state);
-    if (copies_.latest_table && IsBeyond(*copies_.latest_table, known)) co_return true;
+    // The latest, since the doubt ends once a directory accounts for this one copy.
+    std::optional<CopyId> beyond;
+    if (copies_.latest_table && IsBeyond(*copies_.latest_table, known))
+      beyond = copies_.latest_table;
     for (const auto& [latest, holder] : copies_.latest_extents) {
-      if (IsBeyond(latest, known) && co_await WentBeyondOn(holder, latest.log, known))
-        co_return true;
+      if (!IsBeyond(latest, known) || !ShowsMore(latest, beyond)) continue;
+      const std::optional<CopyId> copy = co_await FindBeyondOn(holder, latest.log, known);
+      if (copy && ShowsMore(*copy, beyond)) beyond = copy;
     }
-    co_return false;
+    co_return beyond;
   }
 
-  Task<bool> WentBeyondOn(const Callee& holder, LogId log, CopyId known) {
+  Task<std::optional<CopyId>> FindBeyondOn(const Callee& holder, LogId log, CopyId known) {
     auto list = co_await Try(ListPatiently(network_, holder, log));
     if (!list.ok()) {
       found_.failed.insert(holder.party.node);
-      co_return false;
+      co_return std::nullopt;
     }
     for (const StoredCopy& copy : list->copies | std::views::reverse) {
       if (copy.id <= known) break;
+      // The latest table has been weighed already.
+      if (copy.id.kind != StreamKind::kLog) continue;
       auto shows = co_await Try(
           ShowsLaterDirectory(network_, holder, copy.id, known, search_.too_many_lost));
       if (!shows.ok()) found_.failed.insert(holder.party.node);
-      if (shows.ok() && *shows) co_return true;
+      if (shows.ok() && *shows) co_return copy.id;
     }
-    co_return false;
+    co_return std::nullopt;
   }
 
   // What etcd knew still holds, unless the disks have moved on since.
   void Heed(const Pointer& old, const DirectorySnapshot& snapshot) {
     const CopyId& directory = snapshot.self.id;
+    // Blocks that no directory accounted for remain a witness until one does.
+    if (later_blocks_ && !found_.has_returned &&
+        (directory <= old.directory.id || IsBeyond(*later_blocks_, LastExtentOf(snapshot.state)))) {
+      if (ShowsMore(*later_blocks_, found_.witness)) found_.witness = later_blocks_;
+      found_.trace = old.doubt->reason;
+    }
     if (old.directory.id < directory) return;
-    if (old.doubt && !old.doubt->etcd_is_old) HeedDoubt(*old.doubt, snapshot);
+    if (old.doubt && !old.doubt->etcd_is_old && !later_blocks_) found_.trace = old.doubt->reason;
     if (old.directory.holders.empty()) return;
     if (old.directory.id == directory) {
       found_.pointer = old;
@@ -162,18 +191,10 @@ class Finder {
     if (found_.pointer) found_.pointer->committed = old.committed;
   }
 
-  // Blocks that no directory accounted for remain a witness until one does.
-  void HeedDoubt(const Pointer::Doubt& doubt, const DirectorySnapshot& directory) {
-    if (doubt.witness && doubt.witness->kind != StreamKind::kDirectory) {
-      if (AccountsFor(directory, *doubt.witness)) return;
-      found_.witness = doubt.witness;
-    }
-    found_.trace = doubt.reason;
-  }
-
   Network& network_;
   const DirectorySearch& search_;
   const LogCopies& copies_;
+  std::optional<CopyId> later_blocks_;
   FoundDirectory found_;
 };
 

@@ -35,11 +35,14 @@ Task<std::map<LogId, LogCopies>> FenceAndList(Network& network, const DirectoryS
 // What is left of one log.
 struct FoundDirectory {
   std::optional<Pointer> pointer;  // To the last directory that was in use, if one is left.
-  Settings settings;               // These two are from that directory.
+  Settings settings;               // These four are from that directory.
   Grant grant;
+  Mishaps mishaps;
+  std::vector<Extent> unsealed;
   // Why the log must have gone on beyond it, or have had one. Empty if nothing says so.
   std::string trace;
-  std::optional<CopyId> witness;  // A copy that an owner took for such a trace.
+  std::optional<CopyId> witness;  // The copy that is such a trace.
+  bool has_returned = false;      // It accounts for blocks that kept the log in doubt until now.
   bool half_made = false;         // It has only the beginning of its first directory.
   std::set<NodeId> failed;        // The nodes that could not be asked, or not be read.
 };

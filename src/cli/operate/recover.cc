@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cli/operate/find_directory.h"
+#include "cli/operate/returned_disks.h"
 #include "cluster/members/domains.h"
 #include "cluster/members/landing_streams.h"
 #include "cluster/members/levels.h"
@@ -157,7 +158,13 @@ Task<std::vector<Result<FoundDirectory>>> FindLogs(Site& site, const DirectorySe
   const auto find = [&](size_t i) {
     return FindDirectory(site.network(), search, copies.at(logs[i]), old[logs[i]]);
   };
-  co_return co_await ForEach<FoundDirectory>(logs.size(), kLogsAtOnce, find);
+  auto found = co_await ForEach<FoundDirectory>(logs.size(), kLogsAtOnce, find);
+  std::vector<SearchedLog> searched;
+  for (size_t i = 0; i < logs.size(); ++i) {
+    searched.push_back({logs[i], copies.at(logs[i]), old[logs[i]], *found[i]});
+  }
+  co_await MatchStreamsToReturnedDisks(site.network(), search, searched);
+  co_return found;
 }
 
 std::vector<Member> WithFailed(std::vector<Member> missing, const std::vector<Member>& live,

@@ -65,7 +65,10 @@ struct Pointer {
   // Of a landing stream that was taken over for reads, which writes no directory. So whatever one
   // lander has told an heir of these, every later one tells too.
   Mishaps mishaps;
-  HARBOR_FIELDS(directory, ends, committed, doubt, mishaps);
+  // Later directories of a landing stream that are no witnesses, since no log has relied on them.
+  // See cli/operate/returned_disks.h.
+  Added<std::vector<CopyId>> passed_over;
+  HARBOR_FIELDS(directory, ends, committed, doubt, mishaps, passed_over);
 };
 
 constexpr uint8_t kStripeFormatVersion = 1;

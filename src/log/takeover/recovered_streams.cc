@@ -6,6 +6,8 @@
 namespace harbor {
 namespace {
 
+constexpr uint32_t kPointersAtOnce = 16;
+
 // Recording a doubt raises the stream's epoch.
 std::map<LogId, Epoch> EpochsOfStreams(const View& view, const Lineage& ancestors) {
   std::map<LogId, Epoch> epochs;
@@ -28,6 +30,26 @@ Task<std::optional<std::string>> FindDoubtedStream(Cluster& cluster, const Linea
     if (doubt) co_return fmt::format("log {}: {}", Raw(stream), doubt->reason);
   }
   co_return std::nullopt;
+}
+
+Task<bool> MayBeOfReturnedDisk(Cluster& cluster, const Lineage& ancestors, const CopyList& list) {
+  const auto is_listed = [&list](const Ancestor& taken) {
+    return taken.recovered_through != 0 &&
+           std::ranges::count(list.copies, taken.last, &StoredCopy::id) > 0;
+  };
+  if (std::ranges::none_of(ancestors, is_listed)) co_return false;
+  const uint32_t logs = cluster.settings().logs;
+  for (uint32_t log = 0; log < logs;) {
+    MetaStore::Transaction read;
+    while (log < logs && read.get.size() < kPointersAtOnce) {
+      read.get.push_back(PointerKey(LogId{log++}));
+    }
+    const MetaStore::Outcome outcome = co_await cluster.Commit(std::move(read));
+    for (const MetaStore::Record& held : outcome.got) {
+      if (!held.value.empty() && LaterBlocksOf(UnpackMeta<Pointer>(held.value))) co_return true;
+    }
+  }
+  co_return false;
 }
 
 Task<> CloseOnDoubtedStream(LogContext& context, Lineage ancestors) {

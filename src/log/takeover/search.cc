@@ -52,6 +52,7 @@ class Search {
     const Pointer::End* recorded = pointer.ends ? &pointer.ends->directory : nullptr;
     Recovered directory = co_await Recover(pointer.directory, recorded);
     found.pointer = {pointer.directory, {{.directory = EndOf(directory)}}, pointer.committed};
+    found.pointer->passed_over = pointer.passed_over;
     DirectoryReplay replay = co_await Blocking([stripes = std::move(directory.stripes)] {
       DirectoryReplay all;
       for (const Stripe& stripe : stripes) {

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "cluster/members/etcd_memory.h"
+#include "cluster/members/landing_streams.h"
 #include "cluster/members/record_check.h"
 #include "core/runtime/backoff.h"
 #include "core/runtime/promise.h"
@@ -32,6 +33,18 @@ constexpr Duration kLongestEtcdRetryPause = 2s;
 
 Ancestor OwnDirectories(const CopyIds& ids) {
   return {{ids.log(), ids.epoch(), ids.serial(), StreamKind::kDirectory}, ids.start()};
+}
+
+// With the directories that `recover` has passed over, which makes them garbage.
+Lineage WithPassedOver(Lineage lineage, const Pointer& pointer) {
+  for (const CopyId& directory : pointer.passed_over.value_or(std::vector<CopyId>{})) {
+    lineage.push_back({directory});
+  }
+  return lineage;
+}
+
+Lineage LineageOf(const Pointer& pointer, const Lineage& stored) {
+  return WithPassedOver(LineageThrough(stored, pointer.directory.id), pointer);
 }
 
 // Only a claim with a directory writes tables, so this one's may be on a node that is down.
@@ -237,20 +250,20 @@ Task<> AwaitRecoveredStreams(LogContext& context, const Lineage& ancestors) {
 
 // A search that follows an old pointer may wait for ever, for blocks that were rightly deleted, or
 // for streams whose pointers are as old. It fills in `ancestors` meanwhile.
-Task<> WatchForWitness(LogContext& context, const Lineage& ancestors, CopyId directory) {
+Task<> WatchForWitness(LogContext& context, const Lineage& ancestors, const Pointer& pointer) {
   while (true) {
     co_await Sleep(std::max(kLookAgainInterval, kWatchPerLog * context.cluster.settings().logs));
-    auto looked = co_await Try(RequireNoWitness(context, LineageThrough(ancestors, directory)));
+    auto looked = co_await Try(RequireNoWitness(context, LineageOf(pointer, ancestors)));
     if (context.closed()) *looked;
   }
 }
 
 // Never returns.
 Task<> KeepGate(LossGate& gate, LogContext& context, const Lineage& ancestors,
-                const Extent& directory) {
+                const Pointer& pointer) {
   co_await gate.UntilAsked();
-  const Lineage known = LineageThrough(ancestors, directory.id);
-  co_await RuleOutWitness(context, known, directory, RollCall{});
+  const Lineage known = LineageOf(pointer, ancestors);
+  co_await RuleOutWitness(context, known, pointer.directory, RollCall{});
   co_await StayClosedIfMarked(context, known);
   gate.Open();
   co_await context.UntilClosed();
@@ -264,7 +277,11 @@ Task<> InheritInto(Inheritance& found, LogContext& context, Intent intent, AskPe
 // Of a pointer that is in doubt.
 Task<Decision> AwaitDecision(LogContext& context, const Pointer& pointer) {
   const Pointer::Doubt& doubt = *pointer.doubt;
-  Cause cause = doubt.witness ? Cause::kOtherHistory : Cause::kMissedWrites;
+  // Later blocks are of the same history, unless the log has run on without them.
+  const bool has_forked = doubt.witness && (doubt.witness->kind == StreamKind::kDirectory ||
+                                            GenerationOf(doubt.witness->epoch) <
+                                                GenerationOf(pointer.directory.id.epoch));
+  Cause cause = has_forked ? Cause::kOtherHistory : Cause::kMissedWrites;
   if (doubt.etcd_is_old) cause = Cause::kOldEtcd;
   while (true) {
     const Decision decision = Decide(Examine(pointer), context.consent().loss);
@@ -296,10 +313,12 @@ Task<Inheritance> InheritUnlessInDoubt(LogContext& context, Intent intent, AskPe
   vouched.Add(0, HoldersVouchFor(context, pointer.directory));
   Inheritance found;
   co_await FirstOf(InheritInto(found, context, intent, ask_peers, gate),
-                   KeepGate(gate, context, found.state.ancestors, pointer.directory),
-                   WatchForWitness(context, found.state.ancestors, pointer.directory.id));
+                   KeepGate(gate, context, found.state.ancestors, pointer),
+                   WatchForWitness(context, found.state.ancestors, pointer));
   Lineage ancestors = LineageThrough(found.state.ancestors, pointer.directory.id);
   if (ancestors.size() >= kAncestorsKept) ancestors.erase(ancestors.begin());
+  const size_t taken = ancestors.size() - 1;
+  ancestors = WithPassedOver(std::move(ancestors), pointer);
   // Only now, since the search may have waited for the nodes that know.
   const bool is_vouched = *(co_await vouched.Next())->result;
   if (!is_vouched &&
@@ -315,8 +334,8 @@ Task<Inheritance> InheritUnlessInDoubt(LogContext& context, Intent intent, AskPe
   const bool may_have_missed =
       found.pointer && !context.consent() && IsJustRecovered(pointer, context.claim.epoch());
   if (may_have_missed) {
-    ancestors.back().recovered_through = found.last_extent.serial;
-    ancestors.back().recovered_streams = found.state.grant.streams;
+    ancestors[taken].recovered_through = found.last_extent.serial;
+    ancestors[taken].recovered_streams = found.state.grant.streams;
   }
   ancestors.push_back(OwnDirectories(context.ids));
   if (may_have_missed) co_await RequireNoLaterBlocks(context, ancestors);
@@ -334,6 +353,10 @@ Task<bool> VetCopies(LogContext& context, const DirectoryState& state, NodeId no
   auto later = co_await Try(FindLaterBlocks(context.cluster, ancestors, node, list));
   if (later.ok() && *later) co_await StopLog(context, **later);
   if (!later.ok() || *later) co_return false;
+  if (IsLandingStream(context.claim.log())) {
+    auto keeps = co_await Try(MayBeOfReturnedDisk(context.cluster, ancestors, list));
+    if (!keeps.ok() || *keeps) co_return false;
+  }
 
   std::vector<CopyId> strangers;
   for (const StoredCopy& copy : list.copies) {

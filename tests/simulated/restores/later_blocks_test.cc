@@ -1,9 +1,9 @@
 // etcd is lost, and every copy of a log's last directory is rolled back. One node has later blocks,
 // but is off during `recover`.
 
-#include <gtest/gtest-spi.h>
-
+#include "cluster/members/landing_streams.h"
 #include "testkit/simulator/lost_etcd_fixture.h"
+#include "testkit/simulator/storage_audit.h"
 
 namespace harbor::simulate {
 namespace {
@@ -32,13 +32,16 @@ class LaterBlocks : public LostEtcdTest, public testing::WithParamInterface<bool
     }
   }
 
-  void RecoverFromThePast(Code code, size_t nodes, bool lands = false) {
+  void RecoverFromThePast(Code code, size_t nodes, bool lands = false, uint64_t seed = 1) {
     Plan plan = QuietSite(code, nodes);
     plan.options.open_log.directory_bytes = 1 * kMiB;
     plan.options.open_log.extent_bytes = 1 * kKiB;
     plan.options.open_log.retention = 24h;
     if (lands) plan.options.open_log.store_interval = 1us;
-    Start(lands ? plan : InOwnStripes(plan));
+    user_.reset();
+    scenario_.emplace(lands ? plan : InOwnStripes(plan), seed);
+    user_.emplace(*scenario_);
+    site_ = &scenario_->primary();
     kept_ = scenario_->Write(3);
     scenario_->RunFor(15s);
     const Images past = TakeImages();
@@ -57,6 +60,14 @@ class LaterBlocks : public LostEtcdTest, public testing::WithParamInterface<bool
     present_ = TakeImages();
     BootTheOthersFrom(past);
     ASSERT_TRUE(TryToRecover().ok());
+  }
+
+  void MakeRecoverDoubtALogWithStreams(uint64_t seed) {
+    RecoverFromThePast({1, 2}, 12, /*lands=*/true, seed);
+    site_->Boot(*late_);
+    scenario_->RunFor(30s);
+    ASSERT_TRUE(TryToRecover(/*force=*/true).ok());
+    ExpectClosed("blocks that are later");
   }
 
   void ExpectTheLateNodeToStopTheLog() {
@@ -122,20 +133,36 @@ TEST_P(LaterBlocks, AreDeletedOnceAnOperatorGivesThemUp) {
   EXPECT_EQ(std::ranges::count(CopiesOn(*late_, kLog, {}), blocks_.back()), 0);
 }
 
-using OpenBugOfLaterBlocks = LaterBlocks;
-INSTANTIATE_TEST_SUITE_P(SameOwner, OpenBugOfLaterBlocks, testing::Values(false));
-
-TEST_P(OpenBugOfLaterBlocks, ADoubtOfRecoverOutlastsTheReturnOfTheTrueDisks) {
+TEST_P(LaterBlocks, KeepALogWithStreamsClosedOnlyUntilTheTrueDisksReturn) {
   if (MakePlan().options.open_log.landing_bytes == 0) GTEST_SKIP();
-  RecoverFromThePast({1, 2}, 12, /*lands=*/true);
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(seed);
+    MakeRecoverDoubtALogWithStreams(seed);
+    RecoverFromTheTrueDisks();
+    EXPECT_GE(scenario_->ReadAll(*site_), last_);
+    scenario_->Finish();
+  }
+}
+
+using LaterBlocksOfOneOwner = LaterBlocks;
+INSTANTIATE_TEST_SUITE_P(SameOwner, LaterBlocksOfOneOwner, testing::Values(false));
+
+TEST_P(LaterBlocksOfOneOwner, LeaveADoubtIfAStreamStillRunsOnFromThePast) {
+  if (MakePlan().options.open_log.landing_bytes == 0) GTEST_SKIP();
+  MakeRecoverDoubtALogWithStreams(/*seed=*/1);
+  const DirectorySnapshot stream =
+      *scenario_->Attempt(ReadDirectory(*site_, LogId{kFirstLandingStream + 1}));
+  for (const Extent& extent : {stream.self, *stream.state.open, *stream.state.spare}) {
+    for (const Holder& holder : std::span(extent.holders).first(3)) {
+      Node& node = site_->node(holder.node);
+      present_[&node] = node.machine.drive().SyncedImage();
+    }
+  }
+  BootTheOthersFrom(present_);
   site_->Boot(*late_);
-  scenario_->RunFor(30s);
+  scenario_->RunFor(120s);  // For repair.
   ASSERT_TRUE(TryToRecover(/*force=*/true).ok());
-  ExpectClosed("blocks that are later");
-  RecoverFromTheTrueDisks();
-  scenario_->RunFor(60s);
-  const bool doubts = scenario_->Describe().find("blocks that are later") != std::string::npos;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(doubts), "doubts");
+  ExpectClosed("ran on without the disks that have returned");
 }
 
 }  // namespace
