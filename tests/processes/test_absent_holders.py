@@ -76,6 +76,8 @@ def test_recover_needs_no_eviction_if_a_third_node_had_joined_late(init_site):
     for process in site.processes("etcd") + first:
         site.start(process)
     site.wait_serving()
+    wait_until(lambda: [node["state"] for node in site.status().get("nodes", [])].count("up") == 4,
+               "the first nodes")
     wait_until(lambda: len({log for log, _ in directories_on(first)}) == 3, "its landing streams")
     earlier = directories_on(first)
     site.start(late)
