@@ -8,6 +8,8 @@
 
 **Fix** It also records a peer's denial, in the same flag. The dates then neither bound the gap nor settle it.
 
+An attacking model then set a peer's clocks just one second off, and the flag began hundreds of terms. A denial now ends only 100 ms inside the tolerance. No test of the project shows that.
+
 **Test** `Gap.IsNotBoundedByADateThatThePromotedPeerDeniedBeforeIt`, which failed before.
 
 **Cost** If the sites' clocks differ by over a second and both lose power, all older keys with deadlines give errors until `settle-outage --outage`.

@@ -29,9 +29,9 @@ int64_t SetbackOf(SpellId spell, const Term& term) {
   return gap != term.gaps.remembered.end() ? gap->setback_ms : 0;
 }
 
-bool APeerDeniesDate(const ClusterClock& site) {
+bool APeerDeniesDate(const ClusterClock& site, int64_t margin_ms = 0) {
   const MsRange peers = site.PeersAheadOfDate();
-  return !ClocksAgree(peers.least_ms, 0) || !ClocksAgree(peers.most_ms, 0);
+  return !ClocksAgree(peers.least_ms - margin_ms, 0) || !ClocksAgree(peers.most_ms + margin_ms, 0);
 }
 
 }  // namespace
@@ -158,8 +158,10 @@ LogClock::Timing LogClock::Wanted() const {
   if (behind_ms > kClockToleranceMs) timing.lead_ms += behind_ms;
   KeepDate(term, timing);
   Measure(timing);
-  // A peer that is promoted would end a gap by its own date.
-  timing.gaps.date_is_denied = IsDateDenied() || APeerDeniesDate(site());
+  // A peer that is promoted would end a gap by its own date. Each change begins a term, so a denial
+  // outlasts the noise.
+  const int64_t margin_ms = term.gaps.date_is_denied ? kDateNoiseMs : 0;
+  timing.gaps.date_is_denied = IsDateDenied() || APeerDeniesDate(site(), margin_ms);
   return timing;
 }
 
