@@ -2,6 +2,7 @@
 
 A model that wrote none of these arguments tried to break each one, at 8e86b810. It looked for a sign that tells the harmful case from a harmless one, or for a safe default that breaks no promise.
 It read the code, and built and ran nothing. No person has reviewed this. "Too wide" means that the argument holds for its worst case, but also covers cases that can be fixed.
+Most of its ideas have since been tried. Each bug's page has the result, and [what is open](open-in-0.4.1.md) names the rest.
 
 | Claim | Result | Why, and what could be done |
 | --- | --- | --- |

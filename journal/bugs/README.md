@@ -6,6 +6,10 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 
 [What is open in 0.4.1](../open-in-0.4.1.md) also has the parts that fixes left.
 
+- [A 3x site of four nodes serves nothing after a power cut if one stays off (open)](four-nodes-wait-after-a-power-cut.md)
+- [A second reseed keeps no copy of a log that the first had finished (open)](second-reseed-keeps-no-copy-of-a-finished-log.md)
+- [On a site with too few cores, excess writes wait in their clients (open)](excess-writes-wait-in-their-clients.md)
+- [One write of very many keys that are not cached stops its log (open)](write-of-many-cold-keys-stops-a-log.md)
 - [After a power cut, a 3x log waited for holders that stayed off (open below six nodes)](3x-log-waits-after-a-power-cut.md)
 - [A 3x log waits after a power cut that takes its nodes one by one (open below ten nodes)](3x-log-waits-after-an-uneven-power-cut.md)
 - [A 3x log waits after a power cut of six nodes in uneven domains (open)](3x-log-waits-in-uneven-domains.md)
@@ -13,8 +17,6 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [Disks with no room for the smallest merge stayed full (partly open)](disks-too-full-for-any-merge.md)
 - [On one saturated disk, overload lags by seconds and can shun nodes (open)](overload-on-one-saturated-disk.md)
 - [On `3x`, `recover` waited with one node emptied and one dead (partly open)](recover-waits-with-one-node-emptied-and-one-dead.md)
-- [A doubt of `recover` outlasts the return of the true disks (open)](recovers-doubt-outlasts-the-true-disks.md)
-- [A log can move twice when nodes die together (open)](log-moves-twice-when-nodes-die-together.md)
 - [`harbor up` with 600 or 1,000 nodes does not come up on 32 cores (partly open)](up-with-a-thousand-nodes.md)
 - [A clone of a standby confirms what the original lacks](a-clone-confirms-for-the-original.md)
 - [A past that nothing running can tell from the present is served (no fix exists)](a-past-with-no-trace-in-reach-is-served.md)
@@ -25,7 +27,6 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [A library can send a watched transaction where nothing is watched (narrowed)](library-sends-a-watched-transaction-elsewhere.md)
 - [Each promotion makes keys late by a message's delay (open)](promotions-make-keys-late.md)
 - [`recover` took another cluster's directory (open for files of 0.1.0)](recover-takes-another-clusters-directory.md)
-- [A replaced primary still confirms in two ways through another peer (open)](replaced-primary-confirms-through-another-peer.md)
 - [A command that is sent again counts twice (no fix exists)](resent-command-counts-twice.md)
 - [A scan does not hear of a move between two of its nodes (narrowed)](second-scan-on-a-connection-misses-a-move.md)
 - [A source forgot its peer's watermark when its log moved (partly open)](source-forgets-a-watermark-when-its-log-moves.md)
@@ -672,7 +673,6 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [Writes got `OOM` for ten minutes if a node died beside a full disk](dead-node-beside-a-full-disk-stops-writes.md)
 - [Deleted members did not count against a turn](deleted-members-are-not-counted.md)
 - [A deposed primary was promoted without `--force`](deposed-primary-needs-no-force.md)
-- [On a site with too few cores, excess writes wait in their clients (open)](excess-writes-wait-in-their-clients.md)
 - [Failed scripts indexed a whole transaction again](failed-scripts-index-a-transaction-again.md)
 - [A filtered standby's own `status` named no filter](filtered-standby-passes-for-whole.md)
 - [`settle-outage --outage` ignored the clocks that denied it](given-outage-ignores-other-clocks.md)
@@ -689,7 +689,6 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [A standby that was getting lost entries again needed no `--force`](refilling-standby-needs-no-force.md)
 - [A receiver that rejoined could not go on with its backup](rejoined-receiver-ends-its-backup.md)
 - [A reseed kept no old copy if one log was being seeded](reseed-keeps-no-copy-beside-an-empty-log.md)
-- [A second reseed keeps no copy of a log that the first had finished (open)](second-reseed-keeps-no-copy-of-a-finished-log.md)
 - [`status` showed the time of a backup that was known to be broken](status-counts-a-broken-backup.md)
 - [`status` hid a branch's outage](status-hides-a-branchs-outage.md)
 - [`status` left out the stripes of the copy from before a reseed](status-leaves-out-the-old-copy.md)
@@ -700,3 +699,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [A wait for very many keys stalled a node](waiting-for-many-keys-stalls-a-node.md)
 - [One `WATCH` of long strings stopped a log](watch-of-long-strings-stops-a-log.md)
 - [One write of very many keys that are not cached stops its log (open)](write-of-many-cold-keys-stops-a-log.md)
+- [A log could move twice when nodes died together](log-moves-twice-when-nodes-die-together.md)
+- [Reads failed if etcd restarted as holders died](reads-fail-when-etcd-restarts-as-holders-die.md)
+- [A doubt of `recover` outlasted the return of the true disks](recovers-doubt-outlasts-the-true-disks.md)
+- [A replaced primary confirmed in two ways through another peer](replaced-primary-confirms-through-another-peer.md)
