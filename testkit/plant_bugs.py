@@ -100,7 +100,7 @@ BUGS: dict[str, list[Edit]] = {
         Edit("log/owner/grant_requests.cc", "stored() >= shown", "last() >= shown"),
     ],
     "receipt-of-an-ended-grant-counts": [
-        Edit("log/owner/own_grant.cc", "&& in_use_ == under", ""),
+        Edit("log/owner/own_grant.cc", "in_use_ == under && ", ""),
     ],
     "trim-above-watermark": [
         Edit("log/owner/trimmer.cc", "peer.name).value_or(0)", "peer.name).value_or(lowest)"),
