@@ -1,6 +1,7 @@
 """`harbor recover` while the nodes with a log's newest directory are off."""
 
 import shutil
+import time
 from pathlib import Path
 
 from harness import wait_until
@@ -70,6 +71,15 @@ def directories_on(nodes):
             for node in nodes for path in Path(node["data_dir"]).glob("blocks/*/*.dir")}
 
 
+def settled_directories_on(nodes):
+    def settled():
+        before = directories_on(nodes)
+        time.sleep(3)  # Longer than a log waits for its turn at a roll call.
+        return before if directories_on(nodes) == before else None
+
+    return wait_until(settled, "the directories to settle")
+
+
 def test_recover_needs_no_eviction_if_a_third_node_had_joined_late(init_site):
     site = init_site("east", "--role", "primary", "--nodes", 5, "--logs", 1)
     *first, late = site.processes("node")
@@ -79,10 +89,11 @@ def test_recover_needs_no_eviction_if_a_third_node_had_joined_late(init_site):
     wait_until(lambda: [node["state"] for node in site.status().get("nodes", [])].count("up") == 4,
                "the first nodes")
     wait_until(lambda: len({log for log, _ in directories_on(first)}) == 3, "its landing streams")
-    earlier = directories_on(first)
+    earlier = settled_directories_on(first)
     site.start(late)
     site.wait_all_up()
     wait_until(lambda: not earlier & directories_on(first), "directories that know the newcomer")
+    settled_directories_on(first)
     owner = wait_until(lambda: site.status().get("logs", [{}])[0].get("owner"), "an owner")
     emptied, dead, *_ = sorted(first, key=lambda node: node["name"] != owner)
     recover_with_one_emptied(site, emptied, dead)
