@@ -43,7 +43,8 @@ This is the state after the third batch of fixes. Models made every find and rev
 
 ## Leads, from reading or seen once
 
-- Revisions repeat after a restore of etcd, so any write that expects one can pass by chance.
+- Revisions repeat after a restore of etcd, so any write that expects one can pass by chance. `Claim::CheckOwner` does not compare the node, so a former owner could then move its rival's pointer.
+- `settle-outage --outage` needs no `--force` on dates that a peer had denied. A log's epoch still rose twice in two of three double kills.
 - A receiver can stop a log by claiming lost entries. A founder goes on after 15 s of silence.
 - If the move out of a rest fails after it has moved the pointer, the ends are not recorded again. A landing stream learns of a new level only at its next takeover.
 - `accept-loss` exited with 0 while another log had unreadable data. `prune` after an accepted loss may keep the wrong chains. `accept-loss --empty` breaks a branch without a warning.

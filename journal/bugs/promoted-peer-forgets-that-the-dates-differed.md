@@ -9,6 +9,7 @@
 **Fix** It also records a peer's denial, in the same flag. The dates then neither bound the gap nor settle it.
 
 An attacking model then set a peer's clocks just one second off, and the flag began hundreds of terms. A denial now ends only 100 ms inside the tolerance. No test of the project shows that.
+It also cut the power just after a failover, when the heir had cleared the flag. A denial now stands until the owner has heard a peer. `Gap.IsNotSettledByADateThatThePeerDeniedToAnEarlierOwner` failed before.
 
 **Test** `Gap.IsNotBoundedByADateThatThePromotedPeerDeniedBeforeIt`, which failed before.
 

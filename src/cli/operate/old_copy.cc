@@ -30,8 +30,11 @@ Task<> CheckMayReplaceOldCopy(Site& site, std::vector<LogDescription> logs) {
   if (!HasCopyToKeep(site.settings(), logs)) co_return;
   for (const LogStatus& kept : co_await LogsOfBranch(site, *earlier)) {
     if (kept.has_lost) continue;
-    const LogDescription old = co_await site.CallOwner(DescribeLog{kept.id});
-    if (Supplants(logs[Raw(ParentOf(kept.id))], old)) continue;
+    auto old = co_await Try(site.CallOwner(DescribeLog{kept.id}));
+    // A node may be dropping it just now.
+    if (!old.ok()) co_await site.Refresh();
+    if (site.settings().branches.HasEnded(BranchNumberOf(kept.id))) co_return;
+    if (Supplants(logs[Raw(ParentOf(kept.id))], *old)) continue;
     Fail(
         Fault::kRefused,
         "{} still has the copy from before an earlier reseed, which may hold writes that it lacks; "

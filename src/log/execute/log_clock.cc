@@ -161,7 +161,10 @@ LogClock::Timing LogClock::Wanted() const {
   // A peer that is promoted would end a gap by its own date. Each change begins a term, so a denial
   // outlasts the noise.
   const int64_t margin_ms = term.gaps.date_is_denied ? kDateNoiseMs : 0;
-  timing.gaps.date_is_denied = IsDateDenied() || APeerDeniesDate(site(), margin_ms);
+  // An heir has not heard the peer yet.
+  const bool stands = term.gaps.date_is_denied && timing.gaps.spell == term.gaps.spell &&
+                      !directory_.state().settings.peers.empty() && !site().Peer();
+  timing.gaps.date_is_denied = stands || IsDateDenied() || APeerDeniesDate(site(), margin_ms);
   return timing;
 }
 

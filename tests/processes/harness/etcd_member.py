@@ -4,6 +4,7 @@ import shutil
 import ssl
 import tomllib
 from base64 import b64decode, b64encode
+from http.client import BadStatusLine
 from urllib.request import urlopen
 
 import pytest
@@ -65,7 +66,7 @@ class Member:
         try:
             with urlopen(url, None, 2, context=self._tls) as reply:
                 return len(json.load(reply)) == len(listed)
-        except OSError:
+        except (OSError, BadStatusLine):  # Before etcd starts, Harbor may answer at that port.
             return False
 
     def put(self, value):

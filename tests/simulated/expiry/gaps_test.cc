@@ -145,6 +145,19 @@ TEST(Gap, IsNotBoundedByADateThatThePromotedPeerDeniedBeforeIt) {
   }
 }
 
+TEST(Gap, IsNotSettledByADateThatThePeerDeniedToAnEarlierOwner) {
+  Clocks clocks;
+  Site& site = clocks.primary();
+  clocks.Skew(clocks.dr(), 1h);
+  clocks.RunFor(10s);
+  clocks.world().fabric().Cut("primary", "dr");
+  clocks.Restart(site, /*new_boot=*/false);
+  clocks.SetFor(site, "lease", 30min);
+  clocks.Restart(site, /*new_boot=*/true);
+  clocks.SetFor(site, "later", 30min);
+  EXPECT_TRUE(clocks.SettleOutage(site).Is(Fault::kRefused));
+}
+
 TEST(Gap, IsNotBoundedByADateThatTheMachinesDeniedBeforeIt) {
   Clocks clocks(TwoLogs(Topology::kAlone));
   Site& site = clocks.primary();
