@@ -4,7 +4,6 @@ import shutil
 import ssl
 import tomllib
 from base64 import b64decode, b64encode
-from http.client import BadStatusLine
 from urllib.request import urlopen
 
 import pytest
@@ -65,8 +64,9 @@ class Member:
         url = f"https://{own['host']}:{own['peer_port']}/members"
         try:
             with urlopen(url, None, 2, context=self._tls) as reply:
-                return len(json.load(reply)) == len(listed)
-        except (OSError, BadStatusLine):  # Before etcd starts, Harbor may answer at that port.
+                # It says null until it has replayed its log.
+                return len(json.load(reply) or []) == len(listed)
+        except OSError:
             return False
 
     def put(self, value):
