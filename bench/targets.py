@@ -23,6 +23,7 @@
   rate       one log with 2,048 and 16,000 writes in flight, beside Valkey and Kvrocks
   single     one log: its CPU at 50,000 a second beside Valkey's, and its top mixed rate
   light      one log at 5,000 a second, and a lone client
+  confirmed  a confirming user's wait: 20 + 40 nodes at 100,000 a second, and one write a log
 """
 
 import argparse
@@ -488,11 +489,24 @@ class Rows:
         yield "a lone client, writes a second", run["acknowledged_per_second"]
         yield "a lone client, write p99 ms", run["write_ms"]["p99"]
 
+    def confirmed(self) -> Figures:
+        with self.pair(20, 40, 100_000, fill=False) as pair:
+            password = ("--password-file", pair.rig.folder / "payments.password")
+            pair.rig.verb("primary", "user", "add", "payments", "--access", "read-write",
+                          "--confirm", *password)
+            time.sleep(2)  # Each node reads the changed file within a second.
+            loads = {"under load": ("--rate", pair.rate), "singly": ("--rate", 0, "--pipeline", 1)}
+            for name, load in loads.items():
+                run = pair.rig.bench("primary", "--user", "payments", *password, *load,
+                                     "--seconds", self.options.seconds, "--lag", "none")
+                yield f"{name}: confirmed write p50, ms", run["write_ms"]["p50"]
+                yield f"{name}: confirmed write p99, ms", run["write_ms"]["p99"]
+
 
 def main() -> None:
     rows = ["healthy", "stutter", "kill", "pause", "faults", "overload", "cpu", "mixed", "logs",
             "busy", "promoted", "branch", "backup", "agents",
-            "many", "thousand", "rate", "single", "light"]
+            "many", "thousand", "rate", "single", "light", "confirmed"]
     victims = ["primary-owner", "primary-lander", "dr-owner", "lander", "dr-holder"]
     parser = common_options(__doc__, rows, seconds=90)
     add = parser.add_argument
