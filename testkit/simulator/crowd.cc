@@ -14,6 +14,7 @@ namespace harbor::simulate {
 namespace {
 
 constexpr Duration kWriteGap = 150ms;
+constexpr Duration kExcuseInterval = 200ms;
 // About as many as the longest verb takes on two logs.
 constexpr size_t kMostSteps = 70;
 
@@ -55,11 +56,9 @@ Task<> Discard(Task<T> task) {
 
 Role RoleOf(Site& site) { return site.view().settings.role.shown(); }
 
-void AllowGoingBack(Deployment& deployment, Site& site) {
-  deployment.monitor().AllowGoingBack(site);
-  for (const LogId log : deployment.logs()) {
-    site.ledger(log).AllowGoingBack();
-  }
+// Binds a site to nothing that it showed before.
+void BeginLedgerAnew(Site& site, LogId log) {
+  site.ledger(log).Follow(Epoch{UINT64_MAX}, std::make_shared<Timeline>());
 }
 
 }  // namespace
@@ -92,10 +91,77 @@ Crowd::Crowd(Deployment& deployment) : deployment_(deployment) {
   std::erase_if(first_, [](const Bytes& key) { return !IsReceipt(key); });
   for (Site& site : deployment.sites()) {
     for (const LogId log : deployment.logs()) {
-      site.ledger(log).Follow(Epoch{UINT64_MAX}, std::make_shared<Timeline>());
+      BeginLedgerAnew(site, log);
       writers_.Spawn(Write(site, log));
     }
   }
+  watcher_.Spawn(KeepEndingExcuses());
+}
+
+// A command that is killed, or fails part of the way, leaves the excuse to the next that succeeds.
+Task<> Crowd::Excused(Site& site, Task<> command) {
+  const auto standing = [&] {
+    std::vector<std::optional<Position>> rewinds;
+    for (const LogId log : deployment_.logs()) {
+      rewinds.push_back(deployment_.monitor().Rewind(site, log));
+    }
+    return std::pair(site.view().settings.version, rewinds);
+  };
+  const auto before = standing();
+  const auto running = std::make_shared<Done>();
+  Excuse& excuse = excuses_[site.name()];
+  excuse.unfinished.push_back(running);
+  deployment_.monitor().AllowGoingBack(site);
+  for (const LogId log : deployment_.logs()) {
+    site.ledger(log).AllowGoingBack();
+  }
+
+  Result<> outcome = co_await Try(std::move(command));
+  if (outcome.ok()) {
+    excuse.went_back = true;
+    std::erase_if(excuse.unfinished, [](const auto& other) { return other.expired(); });
+  }
+  if (outcome.ok() || (outcome.Is(Fault::kRefused) && standing() == before)) {
+    std::erase_if(excuse.unfinished, [&](const auto& one) { return one.lock() == running; });
+  }
+  EndExcuseIfDue(site);
+  *outcome;
+}
+
+void Crowd::EndExcuseIfDue(Site& site) {
+  const auto found = excuses_.find(site.name());
+  if (found == excuses_.end() || !found->second.unfinished.empty()) return;
+  const bool went_back = found->second.went_back;
+  if (went_back && !HasCaughtUp(site)) return;
+  spdlog::info("{} may go back no more", site.name());
+  excuses_.erase(found);
+  deployment_.monitor().ForbidGoingBack(site, went_back);
+  for (const LogId log : deployment_.logs()) {
+    went_back ? BeginLedgerAnew(site, log) : site.ledger(log).ForbidGoingBack();
+  }
+}
+
+Task<> Crowd::KeepEndingExcuses() {
+  while (true) {
+    co_await Sleep(kExcuseInterval);
+    for (Site& site : deployment_.sites()) {
+      EndExcuseIfDue(site);
+    }
+  }
+}
+
+// With every watermark for it. A source that has not heard of its step back keeps the old one.
+bool Crowd::HasCaughtUp(Site& site) {
+  for (const LogId log : deployment_.logs()) {
+    const std::optional<LogStatus> own = site.Status(log);
+    if (!own) return false;
+    for (Site& source : deployment_.sites()) {
+      if (source.view().settings.FindPeer(site.name()) == nullptr) continue;
+      const Node* owner = source.Owner(log);
+      if (owner == nullptr || owner->Find(log)->Watermark(site.name()) > own->last) return false;
+    }
+  }
+  return true;
 }
 
 Task<> Crowd::Write(Site& site, LogId log) {
@@ -123,9 +189,9 @@ Crowd::Verb Crowd::Promote(Site& site, bool force, bool consistent) {
   return [=, this, &site](Command& command) {
     spdlog::info("COMMAND promote {}, force {}, consistent {}", site.name(), force, consistent);
     promoted_ = true;
-    if (consistent) AllowGoingBack(deployment_, site);
     Export* out = consistent ? &NewExport() : nullptr;
-    return Discard(harbor::Promote(command.Open(site), {.consistent = out, .force = force}));
+    Task<> run = Discard(harbor::Promote(command.Open(site), {.consistent = out, .force = force}));
+    return consistent ? Excused(site, std::move(run)) : std::move(run);
   };
 }
 
@@ -139,11 +205,10 @@ Crowd::Verb Crowd::Switchover(Site& from, Site& to) {
 Crowd::Verb Crowd::Rejoin(Site& site, Site& primary, bool reseed) {
   return [=, this, &site, &primary](Command& command) {
     spdlog::info("COMMAND rejoin {} from {}, reseed {}", site.name(), primary.name(), reseed);
-    AllowGoingBack(deployment_, site);
     const bool only_receives =
         deployment_.world().fabric().receivers.contains({primary.name(), site.name()});
-    return Discard(harbor::Rejoin(command.Open(site), command.Open(primary), NewExport(), reseed,
-                                  only_receives));
+    return Excused(site, Discard(harbor::Rejoin(command.Open(site), command.Open(primary),
+                                                NewExport(), reseed, only_receives)));
   };
 }
 
@@ -311,6 +376,9 @@ void Crowd::Finish() {
       return std::ranges::includes(keys, now) && std::ranges::all_of(keys, is_kept) &&
              KeysOf(site) == now;
     });
+    if (&site == &leader) continue;
+    deployment_.Await("true watermarks for " + site.name(),
+                      [&] { return !excuses_.contains(site.name()); });
   }
 }
 

@@ -38,6 +38,16 @@ class Crowd {
  private:
   class Exporter;
 
+  // Lets a site go back.
+  struct Excuse {
+    std::vector<std::weak_ptr<Done>> unfinished;  // Commands. Each lives while it runs.
+    bool went_back = false;
+  };
+
+  Task<> Excused(Site& site, Task<> command);
+  void EndExcuseIfDue(Site& site);
+  Task<> KeepEndingExcuses();
+  bool HasCaughtUp(Site& site);
   Task<> Write(Site& site, LogId log);
   std::set<Bytes> KeysOf(Site& site);
   Export& NewExport();
@@ -54,8 +64,10 @@ class Crowd {
   bool promoted_ = false;
   uint64_t writes_ = 0;
   std::vector<std::unique_ptr<Export>> exports_;
+  std::map<std::string, Excuse> excuses_;  // By site.
   std::list<Command> commands_;
   Scope writers_;
+  Scope watcher_;
 };
 
 }  // namespace harbor::simulate

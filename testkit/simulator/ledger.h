@@ -59,6 +59,8 @@ class Ledger {
 
   // An operator has consented, so positions may fall until the next Fork or Follow.
   void AllowGoingBack() { going_back_ = true; }
+  // The command was refused before it changed anything, so all promises hold again.
+  void ForbidGoingBack() { going_back_ = false; }
   // From `epoch` on this copy has a timeline of its own, which starts with all that it has shown
   // or promised, or else with what it `kept`.
   void Fork(Epoch epoch, std::optional<Position> kept);

@@ -217,13 +217,15 @@ GrantWatch& Monitor::grants(const Site& site) {
   return grants_.try_emplace(site.name(), deployment_.verdict(), site.name()).first->second;
 }
 
+void Monitor::ForbidGoingBack(const Site& site, bool went_back) {
+  going_back_.erase(site.name());
+  if (went_back) ++steps_back_[site.name()];
+}
+
 void Monitor::EndExcuses() {
   excused_ = false;
   going_back_.clear();
   ++excuses_;
-  for (auto& [log, highest] : watermarks_) {
-    highest.clear();
-  }
 }
 
 Task<> Monitor::WatchNode(Site& site, Node& node) {
@@ -251,14 +253,12 @@ Task<> Monitor::WatchWatermarks(Site& site, LogId log, Epoch epoch,
   auto& highest = watermarks_[{site.name(), log}];
   // A former owner may still be running, so only what came before this one binds it. A node that
   // is paused as it opens the log gets here after its own heir has served.
-  std::map<std::string, Position> least;
+  std::map<Link, Position> least;
   for (const auto& [shown_by, position] : highest) {
-    const auto& [peer, owner] = shown_by;
-    if (owner <= epoch) least[peer] = std::max(least[peer], position);
+    const auto& [link, owner] = shown_by;
+    if (owner <= epoch) least[link] = std::max(least[link], position);
   }
-  size_t excuses = excuses_;
   while (!served->closed()) {
-    if (std::exchange(excuses, excuses_) != excuses_) least.clear();
     for (const Peer& peer : served->settings().peers) {
       const std::optional<Position> watermark = served->Watermark(peer.name);
       if (!watermark || excused_) continue;
@@ -266,11 +266,12 @@ Task<> Monitor::WatchWatermarks(Site& site, LogId log, Epoch epoch,
       if (going_back_.contains(peer.name)) continue;
       deployment_.site(peer.name).ledger(log).Promise(*watermark);
       if (going_back_.contains(site.name())) continue;
-      deployment_.verdict().Require(*watermark >= least[peer.name],
+      const Link link{peer.name, excuses_ + steps_back_[site.name()] + steps_back_[peer.name]};
+      deployment_.verdict().Require(*watermark >= least[link],
                                     "{} log {}: the watermark of {} fell from {} to {}",
-                                    site.name(), Raw(log), peer.name, least[peer.name], *watermark);
-      least[peer.name] = *watermark;
-      Position& own = highest[{peer.name, epoch}];
+                                    site.name(), Raw(log), peer.name, least[link], *watermark);
+      least[link] = *watermark;
+      Position& own = highest[{link, epoch}];
       own = std::max(own, *watermark);
     }
     co_await served->watermark_moved().Wait();

@@ -28,7 +28,9 @@ class Monitor {
   // While an operator takes a site back, it may drop what it has confirmed, and watermarks from or
   // to it may fall. They still cover only what it has synced at some time.
   void AllowGoingBack(const Site& site) { going_back_.insert(site.name()); }
-  // Ends both.
+  // Ends that for one site. Its watermarks begin anew only if it `went_back`.
+  void ForbidGoingBack(const Site& site, bool went_back);
+  // Ends all excuses.
   void EndExcuses();
   // The position that the log was last told to go back to, if it was.
   std::optional<Position>& Rewind(const Site& site, LogId log) { return Stored(site, log).rewind; }
@@ -50,6 +52,9 @@ class Monitor {
     std::set<CopyId> rebuilt;  // The copies of tables that have been checked.
   };
 
+  // A peer, and how often a watermark for it has had cause to begin anew.
+  using Link = std::pair<std::string, size_t>;
+
   StoredLog& Stored(const Site& site, LogId log) { return stored_[{site.name(), log}]; }
   void SawStripe(Site& site, LogId log, const Stripe& stripe, const CopyId& extent);
   void SawEntries(Site& site, LogId log, const Chunk& chunk);
@@ -66,12 +71,12 @@ class Monitor {
   bool excused_ = false;
   size_t excuses_ = 0;
   std::set<std::string> going_back_;
+  std::map<std::string, size_t> steps_back_;  // By site.
   std::set<const Node*> started_unwritable_;  // These may not have replayed their journals.
   std::map<std::pair<std::string, LogId>, StoredLog> stored_;
   std::map<std::string, GrantWatch> grants_;
-  // The highest watermark so far, by site and log, and then by peer and owner.
-  std::map<std::pair<std::string, LogId>, std::map<std::pair<std::string, Epoch>, Position>>
-      watermarks_;
+  // The highest watermark so far, by site and log, and then by link and owner.
+  std::map<std::pair<std::string, LogId>, std::map<std::pair<Link, Epoch>, Position>> watermarks_;
 };
 
 }  // namespace harbor::simulate

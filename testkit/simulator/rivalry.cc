@@ -6,6 +6,27 @@
 #include "testkit/simulator/settle.h"
 
 namespace harbor::simulate {
+namespace {
+
+using Processes = std::set<const sim::SimLoop*>;
+
+Processes ProcessesOf(Deployment& deployment) {
+  Processes processes;
+  for (Site& site : deployment.sites()) {
+    for (Node& node : site.nodes()) {
+      processes.insert(&node.machine.loop());
+    }
+  }
+  return processes;
+}
+
+// It takes a majority of new processes to begin a site's clock anew.
+bool MayHaveBooted(Site& site, const Processes& earlier) {
+  const auto is_new = [&](Node& node) { return !earlier.contains(&node.machine.loop()); };
+  return 2 * static_cast<size_t>(std::ranges::count_if(site.nodes(), is_new)) > site.plan().nodes;
+}
+
+}  // namespace
 
 Plan Rivalry::PlanFor(Kind kind, Plan plan) {
   plan.sites = MakePlan(kind == Kind::kPromotedBack ? Topology::kPair : Topology::kFanOut).sites;
@@ -108,6 +129,7 @@ void Rivalry::PromoteTwo() {
   spdlog::info("EPISODE: two standbys are promoted");
   Site& far = deployment_.site("far");
   AwaitMirrored(deployment_, primary_);
+  const Processes at_first = ProcessesOf(deployment_);
   Churn();
   for (Site* standby : {&dr_, &far}) {
     Cut(primary_, *standby);
@@ -121,6 +143,12 @@ void Rivalry::PromoteTwo() {
     return own.reign_starts ? own.reign_starts->front().then.measured_from : own.followed.stamp;
   };
   const bool is_guessed = measured_from(dr_) != measured_from(far);
+  const auto has_cause = [&](Site& site) {
+    return site.view().settings.level < FormatLevel::kSafeguards || MayHaveBooted(site, at_first);
+  };
+  deployment_.verdict().Require(
+      !is_guessed || has_cause(dr_) || has_cause(far),
+      "a finalized site that has not booted guessed its promotion's stamp");
   Churn();
   Site& leader = far_leads ? far : dr_;
   Site& other = far_leads ? dr_ : far;

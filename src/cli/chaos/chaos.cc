@@ -311,10 +311,15 @@ class Chaos {
       const std::string& yielding = (back ? standby_ : source_)->name();
       pair_.Note("cut the link, promote " + rising + ", and heal the link");
       pair_.OnFolder({"link", "--cut"});
-      std::vector<std::string> promote = {"promote", "--yes"};
-      // A deposed site may not have heard yet that its successor waits for it.
-      if (back) promote.emplace_back("--force");
-      pair_.OnCluster(rising, promote);
+      try {
+        pair_.OnCluster(rising, {"promote", "--yes"});
+      } catch (const Error& error) {
+        // A deposed site may not have heard yet that its successor waits for it.
+        const std::string_view said = error.what();
+        if (!back || said.find("may lack confirmed writes") == said.npos) throw;
+        pair_.Note(said);
+        pair_.OnCluster(rising, {"promote", "--yes", "--force"});
+      }
       pair_.OnFolder({"link", "--heal"});
       Retry(options_.patience, [&] {
         if (pair_.Status(yielding)["role"] == "deposed") return;

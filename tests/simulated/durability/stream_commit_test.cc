@@ -73,6 +73,30 @@ TEST_P(StreamCommit, AWriteOutlivesItsOwnerItsLanderAndMDisks) {
   scenario_->Finish();
 }
 
+// Without Start, which waits until the sites have met. A change of settings then ends the grants.
+TEST_P(StreamCommit, AWriteOutlivesItsOwnerAndItsLanderWhileTwoSitesFirstMeet) {
+  size_t only_in_streams = 0;
+  for (Duration moment = 0s; moment < 5s; moment += 250ms) {
+    SCOPED_TRACE(moment / 1ms);
+    Plan plan = SlowToStore(MakePlan());
+    plan.sites[0].code = GetParam();
+    plan.sites[0].nodes = GetParam().width() + 3;
+    scenario_.emplace(std::move(plan));
+    scenario_->clients().Start(20ms);
+    scenario_->RunFor(moment);
+    const Position last = scenario_->Write();
+    only_in_streams += grants().StoredThrough(kLog) < last;
+    std::vector<Node*> dying = {&scenario_->Owner(site())};
+    if (const Grant& grant = grants().GrantOf(kLog)) dying.push_back(&LanderOf(grant.streams[0]));
+    for (Node* node : dying) {
+      node->machine.LosePower();
+    }
+    EXPECT_GE(scenario_->ReadAll(site()), last);
+    scenario_->Finish();
+  }
+  EXPECT_GE(only_in_streams, 10);
+}
+
 TEST_P(StreamCommit, AnOwnerAndItsStreamAreTakenOverAtTheSameTime) {
   Start();
   const Duration alone = TimeToWriteAfterLosing({&scenario_->Owner(site())});

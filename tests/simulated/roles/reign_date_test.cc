@@ -235,6 +235,13 @@ TEST_F(TwoPromotions, TheOperatorChoosesEvenIfTheGuessesWereRight) {
   ExpectOperatorChooses(later);
 }
 
+TEST_F(TwoPromotions, TheOperatorChoosesIfTheEarlierReturnsWithClocksFromBeforeItsPromotion) {
+  Boot(earlier, 0s);
+  PromoteBoth();
+  Boot(earlier, -10min);
+  ExpectOperatorChooses(later);
+}
+
 TEST_F(TwoPromotions, TheLaterStandsThroughAnyBootsThatFollowBoth) {
   PromoteBoth();
   Boot(earlier, -10min);
