@@ -102,6 +102,22 @@ BUGS: dict[str, list[Edit]] = {
     "receipt-of-an-ended-grant-counts": [
         Edit("log/owner/own_grant.cc", "in_use_ == under && ", ""),
     ],
+    "grant-opens-without-a-proof": [
+        Edit("log/owner/grant_requests.cc", "!(co_await Try(proof_.Prove())).ok()",
+             "(void)proof_, false"),
+    ],
+    "heir-collects-any-grant": [
+        Edit("log/landing/landing_hold.cc", "piece.grant == request.grant && ", ""),
+        Edit("log/landing/landing_hold.cc",
+             "std::pair(piece.grant, piece.chunk.last) > std::pair(grant, stored)",
+             "(void)grant, piece.chunk.last > stored"),
+    ],
+    "streams-loss-is-ignored": [
+        Edit("log/takeover/landed_tail.cc", "mishaps.lost_in != Epoch{}", "false"),
+    ],
+    "streams-doubt-is-ignored": [
+        Edit("log/takeover/landed_tail.cc", "mishaps.doubted_in != Epoch{}", "false"),
+    ],
     "trim-above-watermark": [
         Edit("log/owner/trimmer.cc", "peer.name).value_or(0)", "peer.name).value_or(lowest)"),
     ],

@@ -1,6 +1,7 @@
 // harbor_sim: runs seeds, each in a process of its own, so that a crash ends only that seed.
 
 #include <fmt/format.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -14,7 +15,8 @@ namespace harbor::simulate {
 namespace {
 
 // Ends a loop in which no simulated time passes. The sanitizers run ten times more slowly.
-constexpr unsigned kRealSecondsPerSeed = __has_feature(address_sanitizer) ? 600 : 120;
+// A seed never sleeps, and the wait for a busy machine's cores is not its fault.
+constexpr rlim_t kCpuSecondsPerSeed = __has_feature(address_sanitizer) ? 600 : 120;
 
 struct Options {
   uint64_t first = 1;
@@ -43,7 +45,8 @@ pid_t StartSeed(uint64_t seed) {
   const pid_t child = fork();
   HARBOR_CHECK(child >= 0);
   if (child > 0) return child;
-  alarm(kRealSecondsPerSeed);
+  const rlimit cpu{kCpuSecondsPerSeed, kCpuSecondsPerSeed + 1};
+  HARBOR_CHECK(setrlimit(RLIMIT_CPU, &cpu) == 0);
   std::exit(RunAndReport(seed, false));
 }
 

@@ -5,6 +5,7 @@
 
 #include "testkit/simulator/rivalry.h"
 #include "testkit/simulator/story.h"
+#include "testkit/simulator/stream_story.h"
 #include "testkit/simulator/upgrades.h"
 
 namespace harbor::simulate {
@@ -38,9 +39,24 @@ void LogPlan(const Plan& plan) {
   }
 }
 
-}  // namespace
+RunSummary SummaryOf(Deployment& deployment) {
+  sim::World& world = deployment.world();
+  return {world.trace_hash(), world.scheduler().events_run(), deployment.clients().answered(),
+          world.elapsed()};
+}
 
-RunSummary RunSeed(uint64_t seed) {
+RunSummary TellStreamStory(uint64_t seed) {
+  sim::Rng rng(~seed);
+  // A scenario sets the log's level for directed tests.
+  const spdlog::level::level_enum level = spdlog::get_level();
+  Scenario scenario(StreamStory::DrawPlan(rng), seed);
+  spdlog::set_level(level);
+  LogPlan(scenario.plan());
+  StreamStory(scenario).Tell();
+  return SummaryOf(scenario);
+}
+
+RunSummary TellMainStory(uint64_t seed) {
   sim::Rng rng(~seed);
   Plan plan = DrawPlan(rng);
   if (seed % 4 == 0) plan.first_compaction_delay = 5s;
@@ -79,9 +95,17 @@ RunSummary RunSeed(uint64_t seed) {
     }
     deployment.drills().Finish();
   }
-  sim::World& world = deployment.world();
-  return {world.trace_hash(), world.scheduler().events_run(), deployment.clients().answered(),
-          world.elapsed()};
+  return SummaryOf(deployment);
+}
+
+}  // namespace
+
+RunSummary RunSeed(uint64_t seed) {
+  const RunSummary first = TellMainStory(seed);
+  if (seed % 9 != 4) return first;
+  const RunSummary second = TellStreamStory(seed);
+  return {first.trace_hash ^ second.trace_hash, first.events + second.events,
+          first.answers + second.answers, first.simulated + second.simulated};
 }
 
 void ShowLog(const std::string& level) {
