@@ -32,6 +32,7 @@ void Ledger::SawRun(const Run& run) {
 }
 
 void Ledger::SawEntry(Position position, const Entry& entry) {
+  if (verdict_.broken()) return;  // An entry of another history may not even apply.
   Timeline* timeline = timeline_.get();
   if (filter_.prefixes.empty() && position == timeline->last() + 1) {
     verdict_.Require(position == 1 || timeline->At(position - 1).time_ms <= entry.time_ms,

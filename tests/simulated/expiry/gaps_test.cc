@@ -4,11 +4,14 @@
 #include <gtest/gtest.h>
 
 #include "testkit/simulator/clocks_fixture.h"
+#include "testkit/simulator/lost_extents.h"
 
 namespace harbor::simulate {
 namespace {
 
 using enum LogTime::Fate;
+
+size_t TermsOf(Clocks& clocks) { return StateOf(clocks, clocks.primary()).history.terms.size(); }
 
 // The primary has two keys, and is then off for ten minutes, which only the lease outlives.
 class PowerCut : public Clocks {
@@ -142,6 +145,47 @@ TEST(Gap, IsNotBoundedByADateThatThePromotedPeerDeniedBeforeIt) {
     user.Complete("promote", [&] { return user.Promote(dr, /*consistent=*/false); });
     EXPECT_EQ(clocks.FateOf(dr, "token"), kInDoubt);
     EXPECT_TRUE(clocks.SettleOutage(dr).Is(Fault::kRefused));
+  }
+}
+
+TEST(Gap, IsNotBoundedByADateThatOneOfTwoPeersDenied) {
+  for (const char* name : {"dr", "far"}) {
+    for (const Duration skew : {-8min, 30min}) {
+      Clocks clocks(TwoLogs(Topology::kFanOut));
+      Site& denier = clocks.site(name);
+      clocks.Skew(denier, skew);
+      clocks.SetFor(clocks.primary(), "token", 5min);
+      clocks.RunFor(5s);
+      // The peer that agrees does not end the denial, whichever was heard last.
+      const size_t terms = TermsOf(clocks);
+      clocks.RunFor(15s);
+      EXPECT_EQ(TermsOf(clocks), terms);
+      for (Site& site : clocks.sites()) {
+        clocks.Stop(site, /*new_boot=*/true);
+      }
+      clocks.RunFor(10min);
+      denier.BootStopped();
+      Operator user(clocks);
+      user.Complete("promote", [&] { return user.Promote(denier, /*consistent=*/false); });
+      EXPECT_EQ(clocks.FateOf(denier, "token"), kInDoubt);
+      EXPECT_TRUE(clocks.SettleOutage(denier).Is(Fault::kRefused));
+    }
+  }
+}
+
+TEST(Gap, ADenialAtTheEdgeOfTheToleranceBeginsOneTermAndEndsWellInsideIt) {
+  for (const int sign : {-1, 1}) {
+    Clocks clocks;
+    const auto terms_after = [&](int64_t beyond_ms) {
+      clocks.Skew(clocks.dr(), sign * (kClockToleranceMs + beyond_ms) * 1ms);
+      clocks.RunFor(3s);
+      return TermsOf(clocks);
+    };
+    const size_t at_first = terms_after(-200);
+    for (const int64_t beyond_ms : {50, 0, -50, 50, -50, 0}) {
+      EXPECT_EQ(terms_after(beyond_ms), at_first + 1) << beyond_ms;
+    }
+    EXPECT_EQ(terms_after(-200), at_first + 2);
   }
 }
 
