@@ -62,7 +62,12 @@ void Claim::CheckOwner(const MetaStore::Record& owner) const {
   if (owner.check == MetaStore::Check::kFailed) {
     throw Error(Fault::kCorrupt, DescribeDamage(owner.key));
   }
-  if (owner.revision != owner_revision_ || UnpackMeta<Owner>(owner.value).epoch != epoch_) {
+  // An etcd that was restored gives out both revisions and epochs again.
+  const auto names_this_claim = [&] {
+    const auto named = UnpackMeta<Owner>(owner.value);
+    return named.node == cluster_->self() && named.epoch == epoch_;
+  };
+  if (owner.revision != owner_revision_ || !names_this_claim()) {
     Fail(Fault::kFenced, "log {} has a later owner", Raw(log_));
   }
 }
