@@ -14,7 +14,10 @@ constexpr Duration kPausePerSilentNode = 100us;
 size_t CountUnaccounted(const View& view, const Census& census, const RollCall& roll_call) {
   const std::set<Incarnation> running(roll_call.running.begin(), roll_call.running.end());
   const auto is_unaccounted = [&](NodeId node, const Member& member) {
-    const auto has_it = [&](const auto& stranger) { return stranger.second.contains(node); };
+    // Owners that outlive etcd begin directories, but cannot move their pointers to them.
+    const auto has_it = [&](const auto& stranger) {
+      return stranger.second.contains(node) && !census.only_begun.contains(stranger.first);
+    };
     if (std::ranges::any_of(census.strangers, has_it)) return true;
     if (member.duty == Duty::kEvicted) return std::ranges::count(roll_call.evicted, node) == 0;
     const std::optional<Incarnation> heard = census.tally.IncarnationOf(node);

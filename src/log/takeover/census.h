@@ -19,6 +19,8 @@ struct Census {
   using Strangers = std::map<CopyId, std::set<NodeId>, std::greater<>>;
 
   Strangers strangers;
+  // Those strangers that were read, and have nothing but their snapshot on any of these nodes.
+  std::set<CopyId> only_begun;
   Tally tally;
 };
 

@@ -85,11 +85,11 @@ Task<bool> HoldersVouchFor(LogContext& context, Extent directory) {
   co_return false;
 }
 
-// Throws if there is none, but a holder that may have one did not answer.
-Task<std::optional<Pointer::Doubt>> FindWitness(LogContext& context, Census::Strangers strangers) {
+// Throws if there is none, but a holder that may have one did not answer. Fills in `only_begun`.
+Task<std::optional<Pointer::Doubt>> FindWitness(LogContext& context, Census& census) {
   Cluster& cluster = context.cluster;
   DirectoryHolders directories;
-  for (const auto& [extent, nodes] : strangers) {
+  for (const auto& [extent, nodes] : census.strangers) {
     for (const NodeId node : nodes) {
       if (cluster.view().Find(node) == nullptr) continue;
       directories[extent].push_back(AnyProcessOf(cluster, node));
@@ -99,6 +99,9 @@ Task<std::optional<Pointer::Doubt>> FindWitness(LogContext& context, Census::Str
     return GenerationOf(extent.epoch) >= GenerationOf(context.claim.epoch());
   };
   const auto is_witness = [&](const DirectoryRemains& remains) {
+    if (remains.replay.records() == 1 && !remains.broken_off) {
+      census.only_begun.insert(remains.extent);
+    }
     // This owner may have begun it since the nodes were asked.
     if (!remains.established() || OwnDirectories(context.ids).Has(remains.extent)) return false;
     if (remains.replay.directory().state.settings.id != cluster.settings().id) return false;
@@ -107,6 +110,7 @@ Task<std::optional<Pointer::Doubt>> FindWitness(LogContext& context, Census::Str
   };
   const LatestDirectory found = co_await FindLatestDirectory(cluster.network(), directories,
                                                              cluster.settings().code, is_witness);
+  if (!found.unread.empty()) census.only_begun.clear();
   if (!found.remains) {
     for (const auto& [node, error] : found.unread) {
       if (error.fault() != Fault::kIo) throw Error(error);
@@ -203,7 +207,7 @@ Task<> LookUpMemories(LogContext& context, const PooledMemories& memories) {
 
 Task<Census> RequireNoWitness(LogContext& context, Lineage ancestors, bool patient = false) {
   Census census = co_await TakeCensus(context, ancestors, patient);
-  if (auto doubt = co_await FindWitness(context, census.strangers)) {
+  if (auto doubt = co_await FindWitness(context, census)) {
     co_await StopOpening(context, std::move(*doubt));
   }
   co_await LookUpMemories(context, census.tally.memories);
@@ -373,7 +377,7 @@ Task<bool> VetCopies(LogContext& context, const DirectoryState& state, NodeId no
   for (const CopyId& copy : strangers) {
     census.strangers[copy].insert(node);
   }
-  auto doubt = co_await Try(FindWitness(context, std::move(census.strangers)));
+  auto doubt = co_await Try(FindWitness(context, census));
   if (!doubt.ok()) co_return false;
   if (!*doubt) co_return !(has_hint && AnyNodeIsDown(context.cluster.view()));
   co_await StopLog(context, std::move(**doubt));

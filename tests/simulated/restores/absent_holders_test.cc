@@ -278,6 +278,29 @@ TEST_F(AbsentHolders, HoldUpNoRecoverForANodeThatRestartedOrJoinedEarlier) {
   }
 }
 
+// Its owner outlives them, and begins a directory to which it cannot move the pointer.
+TEST_F(AbsentHolders, HoldUpNoRecoverIfTwoDiedTogetherWithEtcd) {
+  Start(QuietSite({1, 2}, 6));
+  const Position last = scenario_->Write(3);
+  scenario_->RunFor(15s);
+  Node& owner = scenario_->Owner(*site_);
+  Nodes dead = DirectoryHolders();
+  std::erase(dead, &owner);
+  dead.resize(2);
+  site_->etcd().Wipe();
+  CutPower(dead);
+  scenario_->Begin(*site_, owner, Clients::Request::kBlindWrite);
+  scenario_->RunFor(15s);
+  dead[0]->machine.drive().Wipe();
+  site_->Boot(*dead[0]);
+  ASSERT_GT(CopiesOn(owner, kLog, StreamKind::kDirectory).size(), 1);
+  ASSERT_TRUE(TryToRecover().ok());
+  scenario_->RunFor(20s);
+  ASSERT_NE(site_->Owner(kLog), nullptr) << scenario_->Describe();
+  EXPECT_GE(scenario_->ReadAll(*site_), last);
+  scenario_->Finish();
+}
+
 // Those three could have held a later directory.
 TEST_F(AbsentHolders, AreAwaitedAfterARecoverIfTwoOthersMayHaveGoneBack) {
   RecoverWithOneEmptiedAndOneDead(9, [this] { RestartABystander(); });
