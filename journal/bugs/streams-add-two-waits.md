@@ -18,10 +18,11 @@ An heir still needs the streams if the owner died before it could rest, or if th
 For the second wait, a timeout now counts against a holder only if another has answered quickly meanwhile. Otherwise the writer asks it again, for up to a minute.
 
 A model that attacked the first version got stale reads from a resting owner. Its holders still vouched for it, but an heir that finds recorded ends may fence just one. A resting owner now proves itself through etcd.
+`StuckLog.ThatRestsAnswersNoReadBesideAnHeir` fails without that, and so does `rests.pml` with `HOLDERS_VOUCH`.
 
 **Tried** A timeout that doubled after each failure. Most writes then got through, but a planned move did not, nor 16 nodes with syncs of 7 s. The first timeout already cost each log its extents, and new ones need many syncs.
 That type, `Patience`, now serves listings, recovery's reads and the completion of torn stripes.
 
-**Test** `StuckLog.NeedsNoStreamAfterAHandoffBelowFullWidth`, which failed before, and `StreamCommit.AHandoffBelowFullWidthKeepsWhatOnlyAStreamHolds`. These failed before too: `StuckLog.NeedsNoStreamAfterItsOwnerDiesBelowFullWidth`, `PlannedMove.AwaitsAHedgedBatchIfEverySyncTakesFourSeconds` and `SlowSyncs.*`. A Spin model in 99007bf5 checked the ends of a rest. It left with [an attempt](four-nodes-wait-after-a-power-cut.md) that it mainly served.
+**Test** `StuckLog.NeedsNoStreamAfterAHandoffBelowFullWidth`, which failed before, and `StreamCommit.AHandoffBelowFullWidthKeepsWhatOnlyAStreamHolds`. These failed before too: `StuckLog.NeedsNoStreamAfterItsOwnerDiesBelowFullWidth`, `PlannedMove.AwaitsAHedgedBatchIfEverySyncTakesFourSeconds` and `SlowSyncs.*`. `rests.pml` checks the ends of a rest.
 
 **Cost** A log that has rested writes a new directory before its next commit. etcd may hold 512 KiB more for each log. If the disks of all holders hang, the writer leaves it after a minute instead of 5 s.

@@ -81,7 +81,7 @@ Task<> Directory::RecordMark() {
 
 Task<> Directory::Rest(Pointer with_ends) {
   HARBOR_CHECK(MayRest() && with_ends.ends);
-  rests_ = abandoned_ = true;
+  rests_ = has_ends_ = abandoned_ = true;
   const auto turn = co_await moving_pointer_.Lock();
   if (!frozen_) co_await context_.claim.MovePointer(PackMeta(with_ends));
 }
@@ -192,6 +192,7 @@ Task<> Directory::MoveToNewExtent(BytesView edits) {
     {
       const auto turn = co_await moving_pointer_.Lock();
       co_await MovePointer();
+      has_ends_ = false;
     }
     context_.steps.Note("pointer");
     NoteEstablishing();

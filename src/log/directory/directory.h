@@ -32,7 +32,8 @@ class Directory {
   // A log that rests commits nothing, here or anywhere, until it has moved to a new directory. So
   // its ends can be recorded in etcd while it still serves reads. It moves once there are nodes.
   bool rests() const { return rests_; }
-  bool MayRest() const { return !rests_ && !frozen_ && (awaits_nodes_ || IsIdle()); }
+  // Also in a rest, if a move has dropped the ends from etcd and then failed.
+  bool MayRest() const { return !has_ends_ && !frozen_ && (awaits_nodes_ || IsIdle()); }
   // Begins at once, and then stores `with_ends`. Waits and throws as RecordMark does.
   Task<> Rest(Pointer with_ends);
   // Of the extent that the pointer names. Only for a writable log.
@@ -82,6 +83,7 @@ class Directory {
   bool abandoned_ = false;
   bool frozen_ = false;
   bool rests_ = false;
+  bool has_ends_ = false;      // The pointer has them, or soon will. Only in a rest.
   bool awaits_nodes_ = false;  // Between two tries at a move.
   bool move_now_ = false;
   Mutex moving_pointer_;

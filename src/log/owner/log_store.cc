@@ -66,7 +66,7 @@ Task<> LogStore::RestBelowFullWidth() {
   };
   for (Instant had_nodes_at = Now();;) {
     co_await SleepUntil(NextTick(kLookInterval));
-    if (directory->rests() || !is_due()) had_nodes_at = Now();
+    if (!is_due()) had_nodes_at = Now();
     if (Now() < had_nodes_at + kRestAfter) continue;
     if (!directory->MayRest() || writer->is_committing()) continue;
     Pointer pointer = PointerWithEnds(directory->NamedLength());

@@ -175,6 +175,75 @@ TEST(StuckLog, GoesOnWithItsOwnerAfterARest) {
   scenario.Finish();
 }
 
+bool HasEndsInEtcd(Site& site) {
+  return UnpackMeta<Pointer>(site.etcd().Get(PointerKey(kLog)).value).ends.has_value();
+}
+
+// An heir that finds its ends in etcd need fence only one holder, so the others still vouch.
+TEST(StuckLog, ThatRestsAnswersNoReadBesideAnHeir) {
+  Scenario scenario(InOwnStripes(QuietSite({1, 2}, 6)));
+  Site& site = scenario.primary();
+  scenario.Write();
+  Node& old = scenario.Owner(site);
+  std::vector<Node*> others;
+  for (Node& node : site.nodes()) {
+    if (&node != &old) others.push_back(&node);
+  }
+  others[3]->machine.Crash();
+  others[4]->machine.Crash();
+  scenario.RunFor(15s);
+  scenario.Write();
+  const std::set<std::string> side{old.name(), others[0]->name(), others[1]->name()};
+  others[0]->machine.Pause();
+  others[1]->machine.Pause();
+  scenario.Await("a rest", [&] { return HasEndsInEtcd(site); });
+
+  bool is_cut = false;
+  scenario.intercept = [&](const Scenario::Message& message) {
+    const bool moves = message.method == AppendBlocks::kMethod && message.from.name == old.name();
+    const bool crosses = side.contains(message.from.name) != side.contains(message.to.name);
+    return Scenario::Fate{.lost = moves || (is_cut && crosses)};
+  };
+  others[0]->machine.Resume();
+  others[1]->machine.Resume();
+  scenario.RunFor(2s);
+  ASSERT_TRUE(HasEndsInEtcd(site));
+  const std::shared_ptr<ServedLog> served = old.Find(kLog);
+  is_cut = true;
+  site.etcd().cut_off = side;
+  site.BootStopped();
+  scenario.Await("an heir", [&] { return site.Owner(kLog) && site.Owner(kLog) != &old; });
+  const Position acknowledged = scenario.Write();
+  Result<Position> answer = scenario.Attempt(old.machine.Call(served->ConfirmLast()));
+  EXPECT_FALSE(answer.ok()) << *answer << " after " << acknowledged;
+  site.etcd().cut_off.clear();
+  scenario.Finish();
+}
+
+TEST(StuckLog, RestsAgainIfItsMoveFailsAfterThePointerHasMoved) {
+  Scenario scenario(QuietSite({1, 2}, 3));
+  Site& site = scenario.primary();
+  const Position last = scenario.Write(3);
+  Node& owner = scenario.Owner(site);
+  Node& fickle = AnyButTheOwner(scenario, site);
+  fickle.machine.Crash();
+  scenario.Await("a rest", [&] { return HasEndsInEtcd(site); });
+  scenario.intercept = [&](const Scenario::Message& message) {
+    return Scenario::Fate{.lost = message.to.name == fickle.name() && !HasEndsInEtcd(site)};
+  };
+  site.Boot(fickle);
+  scenario.Await("a move", [&] { return !HasEndsInEtcd(site); });
+  fickle.machine.Crash();
+  scenario.intercept = nullptr;
+  scenario.RunFor(30s);
+  EXPECT_TRUE(HasEndsInEtcd(site));
+  site.Boot(owner);
+  scenario.RunFor(20s);
+  const ReadLogEntries request{.log = kLog, .from = last, .sure_only = true};
+  EXPECT_TRUE(scenario.Attempt(site.CallOwner(kLog, request)).ok()) << scenario.Describe();
+  scenario.Finish();
+}
+
 TEST(StuckLog, IsClaimedByAnotherIfItsHeirCannotReachEtcd) {
   for (size_t cut = 0; cut < 5; ++cut) {
     Scenario scenario(QuietSite({1, 2}, 5));
