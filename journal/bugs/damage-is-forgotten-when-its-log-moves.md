@@ -8,11 +8,13 @@
 
 **Fix** The directory notes the extents that have a corrupt copy. An heir checks their copies, and keeps each note until it has mended the extent or found it intact. Missing copies need no note, since every heir lists them.
 At most 1,024 extents of a log are noted at a time. Nothing can be noted while too few nodes are up to commit. A note can be a second late, so the scrub's recorded place does not pass damage until that is mended or noted. An heir then finds it again.
-Damage that a read or a scrub on demand found in the last second before a crash is left to the next read or round.
+
+**Second fix** The owner paused for a second after each note, so a crash forgot what a read or a scrub on demand had found meanwhile. The pause only bounds the cost of long lists, and is now a millisecond for each noted extent.
+A crash before the note commits still leaves the damage to the next read or round. No record can close that gap, since a crash may follow the find at once. The copy is then as if nobody had read it.
 
 The same review held it against repair that an unfinished table is not rebuilt while it waits for space. Nothing was changed there. A merge gives its table up after at most 9 s, as `SlowTable.GivesItsSpaceBackIfFullDisksRefuseTheRest` shows.
 A flush does wait, but its entries stay in the log until the table is whole. So no data has less margin meanwhile, and a rebuild would lack the same space.
 
-**Test** `Scrub.DamageThatWasFoundIsMendedThoughItsLogMoves`, which was an expected failure. `ScrubRound.ItsPlaceDoesNotPassDamageUntilThatIsNoted` failed before too.
+**Test** `Scrub.DamageThatWasFoundIsMendedThoughItsLogMoves`, which was an expected failure. `ScrubRound.ItsPlaceDoesNotPassDamageUntilThatIsNoted` failed before too, and so did `Scrub.DamageIsNotedAtOnceThoughOtherDamageWasJustNoted`. `OpenBug.ACrashForgetsDamageWhoseNoteHasNotCommitted` shows the gap.
 
-**Cost** It needs level 3. At most one edit a second, while damage is being found or mended. While damage can be neither mended nor noted, each heir repeats the round from there.
+**Cost** It needs level 3. Up to one edit for each copy that is found or mended, and at most 1,000 noted extents a second. While damage can be neither mended nor noted, each heir repeats the round from there.

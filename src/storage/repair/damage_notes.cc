@@ -7,6 +7,7 @@ namespace harbor {
 namespace {
 
 constexpr Duration kPause = 1s;
+constexpr Duration kPausePerExtent = 1ms;
 // Each edit has the whole list. Others take the places of those that are mended.
 constexpr size_t kMostNoted = 1024;
 
@@ -27,8 +28,11 @@ Task<> DamageNotes::Run() {
     while (!catalog_.writable() || ToNote() == catalog_.noted_damage()) {
       co_await ledger_.changed().Wait();
     }
-    std::ignore = co_await Try(catalog_.RecordDamage(ToNote()));
-    co_await Sleep(kPause);
+    const std::vector<CopyId> extents = ToNote();
+    std::ignore = co_await Try(catalog_.RecordDamage(extents));
+    // A crash forgets what is found meanwhile, so only long lists are paced.
+    const bool is_noted = catalog_.noted_damage() == extents;
+    co_await Sleep(is_noted ? kPausePerExtent * std::ssize(extents) : kPause);
   }
 }
 

@@ -1,5 +1,6 @@
 // The background scrub of whole clusters.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "node/log_messages.h"
@@ -107,6 +108,55 @@ TEST(Scrub, DamageThatWasFoundIsMendedThoughItsLogMoves) {
   const auto audited = scenario.Attempt(AuditStorage(site, kLog));
   EXPECT_TRUE(audited.ok()) << audited.error().what();
   EXPECT_TRUE(scenario.Attempt(ReadDirectory(site, kLog))->state.damaged.value().empty());
+}
+
+// A scrub on demand finds two corrupt copies 300 ms apart, and the log's owner dies soon after.
+// Yields whether its heir mends both.
+bool IsDamageMendedAfterACrash(bool notes_commit) {
+  Plan plan = KeepingSite();
+  plan.options.repair.scrub_period = 240h;
+  Scenario scenario(InOwnStripes(plan));
+  Site& site = scenario.primary();
+  scenario.Write(40);
+  scenario.RunFor(5s);
+  auto directory = scenario.Attempt(ReadDirectory(site, kLog));
+  Node& owner = scenario.Owner(site);
+  std::vector<CopyId> damaged;
+  for (Extent extent = directory->state.extents.First().value(); damaged.size() < 2;
+       extent = directory->state.extents.After(extent.id).value()) {
+    if (extent.id.kind != StreamKind::kLog || extent.length < kKiB) continue;
+    site.node(extent.holders[0].node).machine.drive().FlipBit(PathOf(extent.holders[0].copy), 100);
+    damaged.push_back(extent.id);
+  }
+  bool is_found = false;
+  scenario.intercept = [&](const Scenario::Message& message) {
+    const bool is_last = message.method == CheckCopy::kMethod && message.reply != nullptr &&
+                         Unpack<CheckCopy>(message.request).extent.id == damaged.back();
+    is_found |= is_last;
+    const bool notes = message.method == AppendBlocks::kMethod;
+    return Scenario::Fate{
+        .lost = message.method == RebuildCopies::kMethod || (notes && !notes_commit),
+        .delay = is_last ? 300ms : 0ms};
+  };
+  Gather<ScrubLog::Reply> scrub;
+  scrub.Add(0, site.CallOwner(kLog, ScrubLog{kLog}));
+  scenario.Await("the last check", [&] { return is_found; });
+  scenario.RunFor(500ms);
+  owner.machine.Crash();
+  scenario.intercept = nullptr;
+  site.BootStopped();
+  scenario.RunFor(2min);
+  return scenario.Attempt(AuditStorage(site, kLog)).ok();
+}
+
+TEST(Scrub, DamageIsNotedAtOnceThoughOtherDamageWasJustNoted) {
+  EXPECT_TRUE(IsDamageMendedAfterACrash(/*notes_commit=*/true));
+}
+
+// It is left to the next read or round, as if it had not been found.
+TEST(OpenBug, ACrashForgetsDamageWhoseNoteHasNotCommitted) {
+  const bool is_mended = IsDamageMendedAfterACrash(/*notes_commit=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_mended), "is_mended");
 }
 
 }  // namespace
