@@ -24,8 +24,7 @@ After `recover`, so does [one with only later blocks](repair-deletes-later-block
 No rule can do more if no peer answers. Take the moment of the snapshot, and let the power fail then, with the same nodes staying off. Every byte on the running machines is the same, and so is every answer.
 If at most m nodes are off, that site must come back by itself, and its primary must not wait for DR. Waiting for nodes that the file lists but that never joined fails in the same way.
 
-One witness is left unused: a peer that was added after the snapshot, which the old settings do not name. It does call its source. But then a peer that an operator has removed could stop the primary by a claim, so that was not built.
-A model that reviewed this found the reason wrong: peers are assumed not to be hostile, and a removed one holds nothing that accuses the primary. So that fix is still to be tried.
+A peer that was added after the snapshot [is now heard too](site-that-was-put-back-ignores-a-later-peer.md).
 
 **Test** `test_etcd_and_a_disk_rolled_back_together_give_no_nil_while_the_others_are_off` is expected to fail. It removes the seal, as a stand-in for a disk's snapshot. `test_etcd_seal.py` has the same steps with copied files, and passes.
 

@@ -178,6 +178,27 @@ void KeepFurthest(Recollection& best, const std::string& name, Position known) {
   if (known > best.committed) best = {"cluster " + name, known};
 }
 
+Task<> StopIfLost(LogContext& context, Recollection best) {
+  if (best.committed == 0) co_return;
+  co_await StopLog(context,
+                   {fmt::format("it has lost entries: {} knows of others, up to position {}",
+                                best.cluster, best.committed)});
+}
+
+Task<> OfferToSource(OpenLog& open_log, PeerLinks& links, Position last) {
+  const DirectoryState& state = open_log.state();
+  const Peer source{state.origin.name, state.origin.addresses};
+  OfferEvidence offer{{open_log.id(), state.settings.id},
+                      state.settings.name,
+                      {.reign = ReignOf(state.settings, state.history, last),
+                       .history = state.history,
+                       .last = last}};
+  const Location found = co_await links.To(source).AskAtAnyAddress(source, open_log.id());
+  if (found.owner.empty()) co_return;
+  offer.route.to = found.id;
+  co_await open_log.context.cluster.network().Call(found.Owner(), offer);
+}
+
 // Doubles `patience` while any is silent, so that no link is too slow for a witness.
 Task<> AskAgain(OpenLog& open_log, PeerLinks& links, Duration& patience) {
   LogContext& context = open_log.context;
@@ -197,19 +218,19 @@ Task<> AskAgain(OpenLog& open_log, PeerLinks& links, Duration& patience) {
   if (state.settings.role != role || !CanBeWeighed(state, last)) co_return;
   const Scales scales(state, last);
   Recollection best;
+  bool source_lacks_some = false;
   for (const auto& [name, answer] : answers) {
     // What the source still has, it ships again.
     if (IsSource(state, name)) {
+      source_lacks_some = LatestFork(state.history, last, answer.history, answer.last) < last;
       KeepFurthest(best, name, scales.FromSource(answer, answer.trimmed));
     } else if (state.settings.TakesWrites() ||
                !(scales.MayRetrace() || answers.contains(state.origin.name))) {
       KeepFurthest(best, name, scales.FromPeer(answer, !answer.has_other_source));
     }
   }
-  if (best.committed == 0) co_return;
-  co_await StopLog(context,
-                   {fmt::format("it has lost entries: {} knows of others, up to position {}",
-                                best.cluster, best.committed)});
+  if (source_lacks_some && best.committed == 0) co_await OfferToSource(open_log, links, last);
+  co_await StopIfLost(context, std::move(best));
 }
 
 Task<bool> SourceWillShipMore(OpenLog& open_log, PeerLinks& links) {
@@ -276,6 +297,22 @@ Task<Recalled> AnswerRecall(OpenLog& open_log, Recall request, bool has_other_so
   // The asker would wait in vain for entries that are withheld.
   if (request.last >= open_log.context.unsure.SureThrough(answer.last)) answer.possible.reset();
   co_return answer;
+}
+
+Task<Empty> WeighEvidence(OpenLog& open_log, OfferEvidence offer) {
+  const DirectoryState& state = open_log.state();
+  const auto is_heeded = [&] {
+    // The log asks its peers itself.
+    const Peer* peer = state.settings.FindPeer(offer.name);
+    return state.settings.TakesWrites() && (peer == nullptr || peer->id != offer.route.from);
+  };
+  if (!is_heeded()) co_return {};
+  const Position last = co_await open_log.ConfirmLast();
+  if (!is_heeded() || !CanBeWeighed(state, last)) co_return {};
+  Recollection best;
+  KeepFurthest(best, offer.name, Scales(state, last).FromPeer(offer.own, /*only_source=*/false));
+  co_await StopIfLost(open_log.context, std::move(best));
+  co_return {};
 }
 
 Task<Recollection> AskPeersAbout(Cluster& cluster, PeerLinks& links, LogId log,

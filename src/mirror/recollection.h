@@ -34,11 +34,26 @@ struct Recall {
   HARBOR_FIELDS(route, name, last, term);
 };
 
+// From a standby whose source lacks some of its entries. A source that was put back to before it
+// had that peer would never ask. A cluster that only receives may not send this.
+struct OfferEvidence {
+  static constexpr std::string_view kMethod = "mirror.evidence";
+  using Reply = Empty;
+
+  Route route;
+  std::string name;  // Of the sender.
+  Recalled own;
+  HARBOR_FIELDS(route, name, own);
+};
+
 bool IsSource(const DirectoryState& state, const std::string& name);
 
 // For a log that ends at `last`, and whose owner has heard from no peer.
 Recalled RecallFromDirectory(const DirectoryState& state, Position last, const Recall& request);
 Task<Recalled> AnswerRecall(OpenLog& open_log, Recall request, bool has_other_source);
+
+// Stops a primary's log if the sender is none of its peers, but has entries that it has lost.
+Task<Empty> WeighEvidence(OpenLog& open_log, OfferEvidence offer);
 
 // For a takeover. Asks the log's peers, and a standby's source. Gives up after a second on those
 // that show no sign of life, and leaves them to HeedLateWitnesses. No write waits for a standby,

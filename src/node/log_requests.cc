@@ -145,6 +145,12 @@ Task<Recalled> OnRecall(LogHost& host, Recall request) {
   co_return co_await host.Answer(std::move(request));
 }
 
+Task<Empty> OnOfferEvidence(LogHost& host, OfferEvidence offer) {
+  CheckRoute(host, offer.route);
+  OpenLog& open_log = host.Get(offer.route.log).open_log;
+  co_return co_await Start(open_log.scope, WeighEvidence(open_log, std::move(offer))).Get();
+}
+
 Task<Position> OnAcceptLoss(Cluster& cluster, LogHost& host, AcceptLoss request) {
   const bool is_shipped = Raw(request.log) < cluster.settings().logs;
   if (is_shipped && cluster.settings().TakesEntries() && host.HasLost(request.log)) {
@@ -341,6 +347,8 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   server.Handle<ForgetWatermark>(
       [&host](ForgetWatermark request) { return OnForgetWatermark(host, std::move(request)); });
   server.Handle<Recall>([&host](Recall request) { return OnRecall(host, std::move(request)); });
+  server.Handle<OfferEvidence>(
+      [&host](OfferEvidence offer) { return OnOfferEvidence(host, std::move(offer)); });
   server.Handle<AcceptLoss>(
       [&cluster, &host](AcceptLoss request) { return OnAcceptLoss(cluster, host, request); });
   server.Handle<LossNotice>([&host](LossNotice notice) { return OnLossNotice(host, notice); });

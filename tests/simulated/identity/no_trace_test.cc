@@ -26,6 +26,46 @@ std::function<void()> SnapshotOfDisks(Site& site) {
   };
 }
 
+// The primary is put back whole to before it had its peer. Yields whether it stops.
+bool StopsOnceItIsPutBackBesideALaterPeer(bool is_put_back) {
+  Plan plan = MakePlan();
+  plan.sites[1].ships_to.clear();
+  Scenario scenario(plan);
+  Site& site = scenario.primary();
+  Operator user(scenario);
+  scenario.AwaitWatermark(scenario.Write());
+  EXPECT_TRUE(scenario.Attempt(user.RemovePeer(site, "dr")).ok());
+  scenario.Write();
+  scenario.RunFor(15s);
+  const auto put_back = SnapshotOfDisks(site);
+  const auto restore = site.etcd().Backup();
+  const Position kept = scenario.Status(site).last;
+  EXPECT_TRUE(scenario.Attempt(user.AddPeer(site, site.PeerFor("dr"))).ok());
+  scenario.AwaitWatermark(scenario.Write(3));
+  if (is_put_back) {
+    put_back();
+    restore();
+    site.ledger(kLog).AllowGoingBack();
+    site.ledger(kLog).Fork(Epoch{Raw(site.view().OwnerOf(kLog).epoch) + 1}, kept);
+    site.BootStopped();
+  } else {
+    EXPECT_TRUE(scenario.Attempt(user.RemovePeer(site, "dr")).ok());
+    scenario.Write();
+  }
+  scenario.RunFor(20s);
+  const bool names_it = scenario.Describe().find("cluster dr knows of others") != std::string::npos;
+  EXPECT_EQ(names_it, site.Owner(kLog) == nullptr) << scenario.Describe();
+  return names_it;
+}
+
+TEST(LaterPeer, StopsAPrimaryThatWasPutBack) {
+  EXPECT_TRUE(StopsOnceItIsPutBackBesideALaterPeer(/*is_put_back=*/true));
+}
+
+TEST(LaterPeer, StopsNoPrimaryThatHasRemovedIt) {
+  EXPECT_FALSE(StopsOnceItIsPutBackBesideALaterPeer(/*is_put_back=*/false));
+}
+
 TEST(OpenBug, AnOldPrimaryThatIsCutOffGoesOnTakingWrites) {
   Scenario scenario;
   scenario.AwaitWatermark(scenario.Write());
