@@ -7,7 +7,6 @@
 **Cause** A command gave up after five attempts. It had raised the nodes' generation above the winner's, so they refused every owner.
 
 **Fix** An attempt that another `recover` has overtaken does not count. Each rival wins only once, so the retries end. They are spaced at random.
-A command that is killed can still leave the logs closed, until it is run again.
 
 **Test** `OverlappingRecovers.LeaveTheSiteServingHoweverManyTheyAre`.
 

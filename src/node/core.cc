@@ -22,6 +22,7 @@
 #include "node/log_requests.h"
 #include "node/membership.h"
 #include "node/primary_search.h"
+#include "node/recovery_deputy.h"
 #include "node/roster.h"
 
 namespace harbor {
@@ -83,6 +84,10 @@ class RunningCore final : public Core {
     health_.emplace(cluster_, server_, pulse_, detector_, *store_, surroundings_, lag, serves,
                     options_);
     server_.Handle<News>([this](News news) { return HearNews(cluster_, std::move(news)); });
+    server_.Handle<StillWorking>([this](StillWorking notice) {
+      detector_.NoteWorking(notice.node);
+      return Ready(Empty{});
+    });
     server_.Handle<Witness>([this](Witness request) { return detector_.Testify(request); });
     repairer_ = Repairer::Create(cluster_, server_, *store_, lag, options_.repair);
     host_.emplace(cluster_, surroundings_.engines, *repairer_, *store_, options_);
@@ -204,6 +209,7 @@ class RunningCore final : public Core {
   std::unique_ptr<Repairer> repairer_;
   std::optional<LogHost> host_;
   std::optional<PrimarySearch> primary_search_;
+  RecoveryDeputy deputy_{cluster_, server_, surroundings_.recover};
   Future<> dismissed_;
   Scope scope_;
 };

@@ -26,6 +26,8 @@ struct Surroundings {
   std::function<Duration()> time_queued = [] { return Duration{}; };
   // How many cores' worth of time the process may use, if that is limited.
   std::function<std::optional<double>()> cpu_quota = [] { return std::nullopt; };
+  // See RecoveryDeputy.
+  std::function<Task<>()> recover;
 };
 
 // A whole node but for its client and HTTP ports. Destroying it is a crash.

@@ -2,9 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cli/operate/recover.h"
 #include "cluster/members/landing_streams.h"
 #include "core/runtime/promise.h"
 #include "testkit/simulator/deployment.h"
+#include "testkit/simulator/operator.h"
 #include "testkit/simulator/watched_engines.h"
 
 namespace harbor::simulate {
@@ -261,9 +263,14 @@ Task<> Site::ServeAs(Node& node) {
   const auto cpu_time = [this] {
     return Now().time_since_epoch() * deployment_.plan().cpu_percent / 100;
   };
+  const auto recover = [this, &node] {
+    return RecoverAsDeputy(node.machine.network(), node.machine.meta(), OptionsFor(node).initial,
+                           ListedNodes(*this));
+  };
   std::unique_ptr<Core> core = co_await Core::Start(
       {machine.network(), machine.disk(), machine.meta(), engines, cpu_time,
-       [this] { return backlog_bytes; }, MeasureSimulatedSpeed, [this] { return core_wait; }},
+       [this] { return backlog_bytes; }, MeasureSimulatedSpeed, [this] { return core_wait; },
+       [] { return Duration{}; }, [] { return std::nullopt; }, recover},
       OptionsFor(node));
   node.core = &machine.Own(std::move(core));
   const std::unique_ptr<Node, void (*)(Node*)> forget(&node, [](Node* it) { it->core = nullptr; });

@@ -13,6 +13,7 @@
 #include "core/runtime/backoff.h"
 #include "node/branch_shedding.h"
 #include "node/identity_messages.h"
+#include "node/recovery_deputy.h"
 #include "node/roster.h"
 #include "storage/blocks/directory_listing.h"
 
@@ -23,6 +24,60 @@ constexpr ClusterId kAnyCluster{};
 constexpr int kMostAttempts = 5;
 constexpr size_t kLogsAtOnce = 16;
 constexpr size_t kPointersAtOnce = 1024;  // Each has at most 2 KiB.
+constexpr size_t kMostDeputies = 3;
+
+// The nodes that finish the work if this command is killed. See node/recovery_deputy.h.
+class Deputies {
+ public:
+  explicit Deputies(Network& network) : network_(network) {}
+
+  Task<> Appoint(std::vector<Callee> nodes, uint32_t generation) {
+    nodes_ = std::move(nodes);
+    nodes_.resize(std::min(nodes_.size(), kMostDeputies));
+    generation_ = generation;
+    if (scope_.size() == 0) scope_.Spawn(KeepTelling());
+    co_await Tell(/*has_failed=*/false);
+  }
+
+  Task<> Dismiss() {
+    scope_.Cancel();
+    co_await Tell(/*has_failed=*/true);
+  }
+
+ private:
+  Task<> Tell(bool has_failed) {
+    Gather<Empty> calls;
+    for (uint32_t place = 0; place < nodes_.size(); ++place) {
+      calls.Add(place, network_.Call(nodes_[place], RecoveryNotice{generation_, place, has_failed},
+                                     {Priority::kCommit, RecoveryNotice::kInterval}));
+    }
+    while (co_await calls.Next()) {
+    }
+  }
+
+  Task<> KeepTelling() {
+    while (true) {
+      co_await Sleep(RecoveryNotice::kInterval);
+      co_await Tell(/*has_failed=*/false);
+    }
+  }
+
+  Network& network_;
+  std::vector<Callee> nodes_;
+  uint32_t generation_ = 0;
+  Scope scope_;
+};
+
+std::vector<Callee> NodesOf(ClusterId cluster, const std::vector<Member>& live,
+                            const std::vector<Member>& emptied) {
+  std::vector<Callee> nodes;
+  for (const Member& node : live) {
+    if (std::ranges::count(emptied, node.name, &Member::name) == 0) {
+      nodes.push_back(CalleeFor(cluster, node));
+    }
+  }
+  return nodes;
+}
 
 // Moves the nodes whose call failed to `missing`.
 template <class Reply>
@@ -321,7 +376,7 @@ Task<MetaStore::Revision> CommitOrFail(MetaStore& meta, MetaStore::Transaction t
 }
 
 Task<Recovery> RecoverOnce(Site& site, const View& before, bool damaged, Settings initial,
-                           std::vector<Member> nodes, bool force) {
+                           std::vector<Member> nodes, bool force, Deputies& deputies) {
   std::vector<Member> live = nodes;
   std::vector<Member> missing;
   auto identities = co_await site.CallEach(live, GetIdentity{}, kAnyCluster);
@@ -336,7 +391,7 @@ Task<Recovery> RecoverOnce(Site& site, const View& before, bool damaged, Setting
   AddUnlisted(nodes, roster, /*evicted=*/false);
   // They may know of still more.
   if (nodes.size() > identities.size()) {
-    co_return co_await RecoverOnce(site, before, damaged, initial, nodes, force);
+    co_return co_await RecoverOnce(site, before, damaged, initial, nodes, force, deputies);
   }
   uint32_t generation = 0;
   std::vector<Member> emptied;
@@ -358,6 +413,7 @@ Task<Recovery> RecoverOnce(Site& site, const View& before, bool damaged, Setting
 
   // After this no earlier owner can commit or delete anything, so the blocks stand still.
   generation = std::max(generation, before.settings.generation) + 1;
+  co_await deputies.Appoint(NodesOf(cluster, live, emptied), generation);
   KeepAnswering(live,
                 co_await site.CallEach(live, RaiseGeneration{cluster, generation}, kAnyCluster),
                 missing);
@@ -411,6 +467,29 @@ Task<Recovery> RecoverOnce(Site& site, const View& before, bool damaged, Setting
   co_return recovery;
 }
 
+// A command that loses to another may have raised the nodes' generation above the winner's. If it
+// gave up then, they would refuse every owner.
+Task<Recovery> RecoverAmongRivals(Site& site, Settings initial, std::vector<Member> nodes,
+                                  bool force, Deputies& deputies) {
+  Backoff backoff(100ms, 5s);
+  for (int attempts = 0;; co_await backoff.Wait()) {
+    const auto [before, damaged] = co_await SalvageView(site.meta());
+    auto recovery =
+        co_await Try(RecoverOnce(site, before, damaged, initial, nodes, force, deputies));
+    if (recovery.ok()) co_return *recovery;
+    auto salvaged = co_await Try(SalvageView(site.meta()));
+    if (!salvaged.ok()) co_return *recovery;
+    const auto& [after, is_damaged] = *salvaged;
+    if (after.RevisionOf(SettingsKey()) == before.RevisionOf(SettingsKey())) co_return *recovery;
+    if (LineageKey(after.settings) != LineageKey(before.settings)) {
+      // The contents that were to be replaced are gone. Each rival does that only once.
+      force = false;
+    } else if (++attempts == kMostAttempts) {
+      co_return *recovery;
+    }
+  }
+}
+
 }  // namespace
 
 Task<> ReplaceContents(MetaStore& meta, const View& before, Settings settings,
@@ -450,25 +529,18 @@ Task<> ReplaceContents(MetaStore& meta, const View& before, Settings settings,
   co_await CommitOrFail(meta, std::move(last));
 }
 
-// A command that loses to another may have raised the nodes' generation above the winner's. If it
-// gave up then, they would refuse every owner.
 Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, bool force) {
-  Backoff backoff(100ms, 5s);
-  for (int attempts = 0;; co_await backoff.Wait()) {
-    const auto [before, damaged] = co_await SalvageView(site.meta());
-    auto recovery = co_await Try(RecoverOnce(site, before, damaged, initial, nodes, force));
-    if (recovery.ok()) co_return *recovery;
-    auto salvaged = co_await Try(SalvageView(site.meta()));
-    if (!salvaged.ok()) co_return *recovery;
-    const auto& [after, is_damaged] = *salvaged;
-    if (after.RevisionOf(SettingsKey()) == before.RevisionOf(SettingsKey())) co_return *recovery;
-    if (LineageKey(after.settings) != LineageKey(before.settings)) {
-      // The contents that were to be replaced are gone. Each rival does that only once.
-      force = false;
-    } else if (++attempts == kMostAttempts) {
-      co_return *recovery;
-    }
-  }
+  Deputies deputies(site.network());
+  auto recovery =
+      co_await Try(RecoverAmongRivals(site, std::move(initial), std::move(nodes), force, deputies));
+  if (!recovery.ok()) co_await deputies.Dismiss();
+  co_return *recovery;
+}
+
+Task<> RecoverAsDeputy(Network& network, MetaStore& meta, Settings initial,
+                       std::vector<Member> nodes) {
+  Site site(initial.name, network, meta);
+  co_await Recover(site, std::move(initial), std::move(nodes), /*force=*/false);
 }
 
 }  // namespace harbor

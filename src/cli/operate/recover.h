@@ -17,6 +17,10 @@ struct Recovery {
 // crash at any step.
 Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, bool force);
 
+// For a node that finishes the work of a command that was killed.
+Task<> RecoverAsDeputy(Network& network, MetaStore& meta, Settings initial,
+                       std::vector<Member> nodes);
+
 // Recover's last step: takes effect whole, or throws. There is a pointer for each log, then for
 // the first streams, and then for each log of a branch.
 Task<> ReplaceContents(MetaStore& meta, const View& before, Settings settings,

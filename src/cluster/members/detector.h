@@ -45,6 +45,15 @@ struct Witness {
   HARBOR_FIELDS(node);
 };
 
+// From another thread of a node whose loop is too busy to answer pings.
+struct StillWorking {
+  static constexpr std::string_view kMethod = "cluster.still_working";
+  using Reply = Empty;
+
+  NodeId node{};
+  HARBOR_FIELDS(node);
+};
+
 // Keeps each member's `up` current. Every node pings the next few in id order and marks them down
 // in etcd, so a killed node is noticed without waiting out a lease. Silence is judged against how
 // late other nodes are. Being wrong costs only time.
@@ -56,6 +65,9 @@ class Detector {
   // Ends on meeting a node of a later generation.
   Task<> Run();
   void NotePing(const Ping& ping);
+  void NoteWorking(NodeId node);
+  // The nodes that ping this one.
+  static std::vector<NodeId> Watchers(const Cluster& cluster);
   Task<Testimony> Testify(Witness request);
   // How late the latest pings of most watched nodes were, or are.
   Duration lateness() const;
@@ -69,6 +81,7 @@ class Detector {
     Duration lateness{};
     RecentPeak peak;
     bool saturated = false;
+    Instant works_until{};
   };
 
   const Member& Self() const { return *cluster_.view().Find(cluster_.self()); }
@@ -77,7 +90,6 @@ class Detector {
   // The last two thirds of the least silence are spent on asking witnesses.
   Duration round() const { return 2 * least_silence() / 3; }
   Duration Noise() const;
-  std::vector<NodeId> UpAfterSelf(size_t most, bool backwards = false) const;
   Duration HoldFor(NodeId node, size_t place) const;
 
   Task<> WatchSuccessor(size_t place);

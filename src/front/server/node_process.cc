@@ -17,6 +17,7 @@
 #include "front/resp/server.h"
 #include "front/server/allocator.h"
 #include "front/server/branch_ports.h"
+#include "front/server/busy_loop.h"
 #include "front/server/listeners.h"
 #include "front/server/memory_governor.h"
 #include "front/server/user_watch.h"
@@ -87,7 +88,8 @@ RocksOptions RocksOptionsFor(const Config& config, std::shared_ptr<LocalCache> c
 class NodeProcess {
  public:
   NodeProcess(AsioLoop& loop, const Config& config, const NodeConfig& node, std::string ip)
-      : io_(loop.context()),
+      : loop_(loop),
+        io_(loop.context()),
         config_(config),
         node_(node),
         ip_(std::move(ip)),
@@ -102,7 +104,7 @@ class NodeProcess {
         etcd_(loop, credentials_, config.EtcdAddresses()),
         engines_(RocksOptionsFor(config, cache_)) {}
 
-  Task<> Run() {
+  Task<> Run(RecoverCluster recover) {
     // A sanitizer replaces the allocator, and its own memory would count.
     if (TuneAllocator()) {
       scope_.Spawn(GovernMemory(config_.memory_bytes, std::bind_front(&NodeProcess::Share, this)));
@@ -121,8 +123,10 @@ class NodeProcess {
     };
     core_ = co_await Core::Start(
         {network_, disk_, etcd_, engines_, ProcessCpuTime, backlog, MeasureCpuSpeed,
-         TakeMeanCoreWait, TimeQueued, [] { return CpuQuota(); }},
+         TakeMeanCoreWait, TimeQueued, [] { return CpuQuota(); },
+         std::bind_front(&NodeProcess::RunAsCommand, this, std::move(recover))},
         OptionsFor(config_, node_, limits_, cache_));
+    scope_.Spawn(VouchForBusyLoop(core_->cluster(), MemberTlsFiles(config_, node_.name)));
     scope_.Spawn(KeepAuditTrail(core_->cluster(), disk_));
     ServePeerCatchUp(core_->server(), core_->logs());
     RespOptions client_options = ClientOptionsFor(config_, limits_);
@@ -146,6 +150,12 @@ class NodeProcess {
   }
 
  private:
+  // Calls in this node's name would be refused by nodes that have been emptied.
+  Task<> RunAsCommand(RecoverCluster work) {
+    TlsNetwork network(loop_, credentials_);
+    co_await work(network, etcd_);
+  }
+
   Task<> UntilSignal() { co_await stop_.Wait(); }
 
   std::unique_ptr<RespServer> ListenForBranch(const Branch& branch, LogRouter& logs) {
@@ -205,6 +215,7 @@ class NodeProcess {
     });
   }
 
+  AsioLoop& loop_;
   boost::asio::io_context& io_;
   const Config& config_;
   const NodeConfig& node_;
@@ -231,7 +242,8 @@ class NodeProcess {
 
 }  // namespace
 
-void RunNode(AsioLoop& loop, const Config& config, const std::string& name) {
+void RunNode(AsioLoop& loop, const Config& config, const std::string& name,
+             RecoverCluster recover) {
   const NodeConfig& node = config.Node(name);
   const std::string ip = SafeListenIp(config, node);
   // Before it joins: a node that announced itself and then failed would fence its running twin.
@@ -241,7 +253,7 @@ void RunNode(AsioLoop& loop, const Config& config, const std::string& name) {
   // A write past `ulimit -f` is then an error of the disk's like any other.
   std::signal(SIGXFSZ, SIG_IGN);
   NodeProcess process(loop, config, node, ip);
-  loop.Run(process.Run());
+  loop.Run(process.Run(std::move(recover)));
 }
 
 }  // namespace harbor

@@ -6,8 +6,11 @@ namespace harbor {
 
 class AsioLoop;
 
+// See RecoveryDeputy.
+using RecoverCluster = std::function<Task<>(Network&, MetaStore&)>;
+
 // Runs the node `name` until SIGTERM or SIGINT, then hands its logs over and drains its clients. A
 // second signal ends it at once. Throws if it cannot start.
-void RunNode(AsioLoop& loop, const Config& config, const std::string& name);
+void RunNode(AsioLoop& loop, const Config& config, const std::string& name, RecoverCluster recover);
 
 }  // namespace harbor

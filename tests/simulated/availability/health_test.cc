@@ -4,6 +4,8 @@
 
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "cluster/members/detector.h"
 #include "cluster/members/view_follower.h"
 #include "testkit/simulator/scenario.h"
@@ -133,6 +135,27 @@ void ExpectShunnedUntilCured(Fleet& fleet, const Symptoms& slow,
     return fleet.Shunned().empty() &&
            std::ranges::all_of(slow, [&](const auto& one) { return fleet.LogsOf(one.first) > 0; });
   });
+  fleet.Finish();
+}
+
+// The operator's machine stands in for the node's other thread.
+TEST(Health, ASilentNodeThatIsStillWorkingIsMarkedDownOnlyAfterTheLongestSilence) {
+  Fleet fleet(5);
+  Node& busy = fleet.node(0);
+  const auto vouch_for = [&](Duration time) {
+    for (const Instant end = Now() + time; Now() < end; fleet.RunFor(50ms)) {
+      for (Node& node : fleet.primary().nodes() | std::views::drop(1)) {
+        std::ignore = fleet.Attempt(fleet.primary().admin().network().Call(
+            AnyoneAt(node.machine.address()), StillWorking{busy.id()}));
+      }
+    }
+  };
+  busy.machine.Pause();
+  vouch_for(5s);
+  EXPECT_TRUE(fleet.member(0).up);
+  vouch_for(2s);
+  EXPECT_FALSE(fleet.member(0).up);
+  busy.machine.Resume();
   fleet.Finish();
 }
 

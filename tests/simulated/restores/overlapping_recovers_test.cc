@@ -68,5 +68,35 @@ TEST_P(OverlappingRecovers, LeaveTheSiteServingHoweverManyTheyAre) {
   scenario_->Finish();
 }
 
+using KilledRecover = OverlappingRecovers;
+INSTANTIATE_TEST_SUITE_P(Forced, KilledRecover, testing::Bool());
+
+TEST_P(KilledRecover, LeavesNoLogClosedWhateverItsLastStep) {
+  const bool force = GetParam();
+  Start(QuietSite({1, 2}, 4));
+  const auto verb = std::bind_front(RunRecover, std::ref(*site_), ListedNodes(*site_), force);
+  bool has_ended = false;
+  for (size_t steps = 1; !has_ended; steps += 1 + steps / 20) {
+    SCOPED_TRACE(steps);
+    scenario_->Write();
+    Node& owner = scenario_->Owner(*site_);
+    if (!force) site_->etcd().Wipe();
+    {
+      Command command(verb, steps);
+      ASSERT_TRUE(scenario_->RunUntil([&] { return command.suspended() || command.ended(); }, 60s));
+      has_ended = command.ended();
+    }
+    scenario_->RunFor(30s);
+    if (site_->etcd().Get(SettingsKey()).revision == 0) {
+      // It had closed nothing yet.
+      EXPECT_NE(owner.core->logs().Find(kLog), nullptr);
+      ASSERT_TRUE(TryToRecover().ok());
+    }
+    const Position last = scenario_->Write();
+    EXPECT_GE(scenario_->ReadAll(*site_), last);
+  }
+  scenario_->Finish();
+}
+
 }  // namespace
 }  // namespace harbor::simulate
