@@ -1,4 +1,4 @@
-"""An owner that rests is safe in Spin's exhaustive search, and each weakening of its rules fails."""
+"""An owner that rests is safe in Spin's exhaustive search, and each weakened rule fails."""
 
 import re
 
