@@ -13,6 +13,13 @@ A standby whose fork is the earlier one is refused, and gives no base. The defau
 
 We did not count losses in the reign, as the tester suggested. A log that is emptied forgets its earlier ones, and level 2 has no room for a count.
 
-**Test** `GivenUpEntries.*`, which all failed before, at both levels.
+A chain that began before level 3 stores only dates, so clocks that were set back across the loss still misordered its forks. Its trail has the steady times, though, and a term's id names the last loss.
+So if the ends of a log's chains name different losses, a restore or a prune first follows those chains, and orders them by their trails.
 
-**Cost** About 40 bytes for each chain in each manifest, from level 3. A chain that began earlier has only dates. If the clocks were also set back across the loss, its forks are misordered until they catch up.
+A tester suspected that `prune` kept the fork and dropped the true chains. We could not make it drop one: it keeps every chain that began after the restore point's, and a standby's base of the fork has no later entry, so it replaces nothing. With slow clocks at level 2 it dropped nothing at all.
+
+**Test** `GivenUpEntries.*`, of which all but the prune failed before, at both levels. `GivenUpEntriesBySlowClocks.*` failed at level 2.
+
+**Cost** About 40 bytes for each chain in each manifest, from level 3. For earlier chains, a restore after a loss reads the manifests of both forks.
+
+**Left** For such chains under clocks that were set back, `list` and the agent still go by dates. So `list` can show the fork's latest time, and a run at a standby that keeps the fork is not refused. A restore goes by dates if the given-up chain is damaged, or 0.4.0 accepted the loss.

@@ -99,12 +99,25 @@ class DefaultSearch {
       if (round.stamp <= covered[round.run]) continue;
       BackupManifest manifest = co_await ReadManifestOf(store_, contents_, round);
       DropPruned(manifest.chains, contents_.horizons);
+      LendDatings(manifest.chains);
       if (LacksSomeOf(manifest.chains)) {
         NoteOverruled(manifest.chains);
         co_await NoteStop(std::move(manifest));
       } else {
         NoteCovered(covered, manifest);
       }
+    }
+  }
+
+  // An earlier account of a chain was written no later than the furthest.
+  void LendDatings(Chains& accounts) const {
+    for (const Trail& known : TrailsOf(contents_.chains)) {
+      const auto own = accounts.find(known.log);
+      if (own == accounts.end() || !own->second.contains(known.chain.began)) continue;
+      Chain& account = own->second.at(known.chain.began);
+      const bool is_same_fork = account.reign == known.chain.reign &&
+                                IdLike(account.end.term, 0) == IdLike(known.chain.end.term, 0);
+      if (!account.dating && is_same_fork) account.dating = known.chain.dating;
     }
   }
 

@@ -116,6 +116,33 @@ Task<BackupContents> WithAllDated(ObjectStore& store, BackupContents contents, T
   co_return contents;
 }
 
+// Whether the ends of two chains of one reign name different accepted losses, or only one names
+// any.
+bool MayBeForks(const Chain& one, const Chain& other) {
+  return one.IsWhole() && other.IsWhole() && one.reign == other.reign &&
+         IdLike(one.end.term, 0) != IdLike(other.end.term, 0);
+}
+
+// Chains that began before kSafeguards store only dates, and clocks may be set back across a loss.
+// Their trails tell when they were written.
+Task<BackupContents> WithForksDated(ObjectStore& store, BackupContents contents,
+                                    Transfer& progress) {
+  std::vector<Trail> forks = TrailsOf(contents.chains);
+  std::erase_if(forks, [&contents](const Trail& one) {
+    return one.chain.dating || one.chain.reign != contents.Furthest(one.log)->reign ||
+           std::ranges::none_of(std::views::values(contents.chains.at(one.log)),
+                                std::bind_front(MayBeForks, std::cref(one.chain)));
+  });
+  if (forks.empty()) co_return contents;
+  auto trails = co_await Try(FollowTrails(store, contents, std::move(forks), progress));
+  // The chain that a restore needs may still be sound.
+  if (trails.Is(Fault::kCorrupt)) co_return contents;
+  for (const Trail& trail : *trails) {
+    contents.chains.at(trail.log).at(trail.chain.began) = trail.chain;
+  }
+  co_return contents;
+}
+
 // A lagging standby may have given the new base, which then never overtakes the broken chain.
 BackupContents WithoutReplacedBreaks(BackupContents contents) {
   for (const auto& [log, began] : contents.broken) {
@@ -161,11 +188,12 @@ Task<FoundPoint> FindRestorePoint(ObjectStore& store, const BackupContents& cont
     const BackupContents dated = co_await WithAllDated(store, contents, progress);
     co_return co_await AtDate(store, dated, *wish.date_ms, progress);
   }
+  const BackupContents ordered = co_await WithForksDated(store, contents, progress);
   if (wish.ends) {
-    const BackupContents sound = WithoutReplacedBreaks(contents);
+    const BackupContents sound = WithoutReplacedBreaks(ordered);
     co_return AtEnds(source, co_await FollowFurthest(store, sound, progress));
   }
-  DefaultPoint latest = co_await FindDefaultPoint(store, contents, progress);
+  DefaultPoint latest = co_await FindDefaultPoint(store, ordered, progress);
   if (latest.cuts.empty()) co_return AtEnds(source, std::move(latest.trails));
   FoundPoint found{{source, latest.cuts[0].date_ms()}};
   for (uint32_t log = 0; log < source.logs; ++log) {

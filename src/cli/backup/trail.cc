@@ -50,10 +50,12 @@ void Finish(Trail& trail) {
   if (trail.rows.empty() || LogPoint{last, trail.history.IdAt(last)} != trail.chain.end) {
     FailAsDamaged(ManifestName(trail.chain.latest), "ends a chain that does not add up");
   }
+  const auto [start, start_ms] = trail.chain.base.start;
+  const WritingTime of_start = WritingTime::Of(trail.history.TimesAt(start), start_ms);
   Chain dated{.base = trail.chain.base,
-              .end = {trail.chain.base.start.position},
+              .end = {start},
               .end_date_ms = trail.chain.base.ready_date_ms,
-              .dating = ChainDating{trail.chain.base.start.time_ms}};
+              .dating = ChainDating{start_ms, {}, of_start}};
   for (const StoredPart& part : trail.entries) {
     if (part.place.last.position <= dated.end.position) {
       FailAsDamaged(ManifestName(part.round), "lacks a link of a chain");

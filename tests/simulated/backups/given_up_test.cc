@@ -16,12 +16,18 @@ class GivenUpEntries : public testing::TestWithParam<FormatLevel> {
   }
 
   // DR keeps all of the log that the primary loses, and so does the backup.
-  GivenUpEntries() {
+  explicit GivenUpEntries(Duration later_skew = {}) {
     run.WriteToAll(300);
     run.world().fabric().Cut("primary", "dr");
     run.RunFor(5s);
     run.Must(run.BackUp());
     Lose(run.primary(), StateOf(run, run.primary()).open->id);
+    if (later_skew != Duration{}) {
+      Clocks::Skew(run.primary(), later_skew);
+      Clocks::Stop(run.primary(), /*new_boot=*/true);
+      run.primary().BootStopped();
+      run.RunFor(10s);
+    }
     run.primary().ledger(Pasts::kLog).Fork(Epoch{}, 0);
     *Accept(run, run.primary(), Pasts::kLog, AcceptedLoss::kWholeLog);
     run.Do(run.primary(), true, [](Transaction& data) { data.SetString(Pasts::kKey, "new", 0); });
@@ -31,6 +37,19 @@ class GivenUpEntries : public testing::TestWithParam<FormatLevel> {
     run.ExpectEntriesOf(run.primary());
     run.Must(run.Restore());
     EXPECT_EQ(run.ValueAt(run.fresh()), "new");
+  }
+
+  // The standby may give a base of what was given up, between two of the primary's.
+  void PruneAfterRunsAtBothSites() {
+    run.Must(run.BackUpFrom(run.primary()));
+    std::ignore = run.Attempt(run.BackUp({.new_base_after = 0s}));
+    run.Must(run.Prune(0s));
+    run.Must(run.BackUpFrom(run.primary(), {.new_base_after = 0s}));
+    run.RunFor(5s);
+    run.Must(run.BackUpFrom(run.primary()));
+    std::ignore = run.Attempt(run.BackUp({.new_base_after = 0s}));
+    run.Must(run.Prune(0s));
+    EXPECT_GT(run.pruned.chains, 0);
   }
 
   Backups run{PlanAt(GetParam())};
@@ -65,6 +84,37 @@ TEST_P(GivenUpEntries, DoNotHideTheLossOfALaterRun) {
   run.store.objects = before;
   harbor::Site console = Backups::Console(run.primary());
   EXPECT_TRUE(*run.Attempt(FindLostRounds(console, run.store, {0, 0})));
+}
+
+TEST_P(GivenUpEntries, AreNotWhatAPruneKeeps) {
+  PruneAfterRunsAtBothSites();
+  ExpectNewForkRestored();
+}
+
+// The new fork has the earlier dates.
+class GivenUpEntriesBySlowClocks : public GivenUpEntries {
+ protected:
+  GivenUpEntriesBySlowClocks() : GivenUpEntries(-1h) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Levels, GivenUpEntriesBySlowClocks,
+                         testing::Values(FormatLevel{2}, FormatLevel::kSafeguards));
+
+TEST_P(GivenUpEntriesBySlowClocks, AreNotRestored) {
+  run.Must(run.BackUpFrom(run.primary()));
+  ExpectNewForkRestored();
+}
+
+TEST_P(GivenUpEntriesBySlowClocks, AreNotTakenForTheEnds) {
+  run.Must(run.BackUpFrom(run.primary()));
+  run.ExpectEntriesOf(run.primary());
+  run.Must(run.Restore({.ends = true}));
+  EXPECT_EQ(run.ValueAt(run.fresh()), "new");
+}
+
+TEST_P(GivenUpEntriesBySlowClocks, AreNotWhatAPruneKeeps) {
+  PruneAfterRunsAtBothSites();
+  ExpectNewForkRestored();
 }
 
 }  // namespace
