@@ -45,7 +45,8 @@ S3Access ReadS3Access(const std::filesystem::path& path) {
                   .region = file.Optional("region", region).value_or("us-east-1"),
                   .access_key = file.Required("access_key", word),
                   .secret_key = file.Required("secret_key", word),
-                  .session_token = file.Optional("session_token", word).value_or("")};
+                  .session_token = file.Optional("session_token", word).value_or(""),
+                  .file = path};
   file.With("ca_file", [&](std::string_view text) { access.ca_file = path.parent_path() / text; });
   return access;
 }

@@ -12,6 +12,9 @@ struct S3Access {
   std::string secret_key;
   std::string session_token;      // May be empty.
   std::filesystem::path ca_file;  // If empty, the system's authorities are trusted.
+  std::filesystem::path file;     // That this is from.
+
+  bool operator==(const S3Access&) const = default;
 };
 
 // From a TOML file. Throws kInvalid, naming the line and never a secret.

@@ -59,20 +59,47 @@ void* S3Client::TakeHandle() {
   return handle;
 }
 
+S3Access S3Client::CurrentAccess() {
+  const std::lock_guard lock(mutex_);
+  return access_;
+}
+
+// Another endpoint would be another backup.
+void S3Client::ReadKeysAgain() try {
+  const std::lock_guard lock(mutex_);
+  // A pipe has given all that it had.
+  if (std::error_code ignored; !is_regular_file(access_.file, ignored)) return;
+  S3Access now = ReadS3Access(access_.file);
+  if (now.endpoint == access_.endpoint) access_ = std::move(now);
+} catch (const Error&) {
+  // It may be half written. The store's refusal stands, and the next one reads it again.
+  return;
+}
+
 S3Client::Response S3Client::Send(const Request& request) {
+  const S3Access used = CurrentAccess();
+  Response response = SendWith(used, request);
+  // Stores answer 400 to an expired token.
+  if (response.status != 400 && response.status != 401 && response.status != 403) return response;
+  ReadKeysAgain();
+  const S3Access now = CurrentAccess();
+  return now == used ? response : SendWith(now, request);
+}
+
+S3Client::Response S3Client::SendWith(const S3Access& access, const Request& request) {
   CURL* handle = TakeHandle();
   const auto set = [handle](CURLoption option, auto value) {
     HARBOR_CHECK(curl_easy_setopt(handle, option, value) == CURLE_OK);
   };
-  const Headers headers = HeadersOf(request, access_);
+  const Headers headers = HeadersOf(request, access);
   Response response;
   std::array<char, CURL_ERROR_SIZE> problem{};
-  set(CURLOPT_URL, (access_.endpoint + request.target).c_str());
+  set(CURLOPT_URL, (access.endpoint + request.target).c_str());
   set(CURLOPT_CUSTOMREQUEST, request.method);
   set(CURLOPT_HTTPHEADER, headers.get());
-  set(CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", access_.region).c_str());
-  set(CURLOPT_USERNAME, access_.access_key.c_str());
-  set(CURLOPT_PASSWORD, access_.secret_key.c_str());
+  set(CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", access.region).c_str());
+  set(CURLOPT_USERNAME, access.access_key.c_str());
+  set(CURLOPT_PASSWORD, access.secret_key.c_str());
   set(CURLOPT_PROXY, "");  // Or the environment could name one.
   set(CURLOPT_NOSIGNAL, 1L);
   set(CURLOPT_CONNECTTIMEOUT, kConnectSeconds);
@@ -83,7 +110,7 @@ S3Client::Response S3Client::Send(const Request& request) {
   set(CURLOPT_ERRORBUFFER, problem.data());
   set(CURLOPT_WRITEFUNCTION, Receive);
   set(CURLOPT_WRITEDATA, &response.body);
-  if (!access_.ca_file.empty()) set(CURLOPT_CAINFO, access_.ca_file.c_str());
+  if (!access.ca_file.empty()) set(CURLOPT_CAINFO, access.ca_file.c_str());
   if (request.body) {
     set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body->size()));
     set(CURLOPT_POSTFIELDS, static_cast<const void*>(request.body->begin()));

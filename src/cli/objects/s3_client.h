@@ -26,14 +26,17 @@ class S3Client {
   S3Client(const S3Client&) = delete;
   ~S3Client();
 
-  // Blocks.
+  // Blocks. If the store refuses the keys and the file has others by now, it tries those.
   Response Send(const Request& request);
 
  private:
   void* TakeHandle();
+  S3Access CurrentAccess();
+  void ReadKeysAgain();
+  Response SendWith(const S3Access& access, const Request& request);
 
-  const S3Access access_;
   std::mutex mutex_;
+  S3Access access_;
   std::vector<void*> idle_;  // libcurl's handles, each with its open connection.
 };
 
