@@ -66,3 +66,38 @@ def test_no_all_clear_is_given_while_no_node_answers(init_site):
     for node in site.processes("node"):
         site.kill(node["name"])
     assert "no node" in site.run("accept-loss", expect=1).stderr
+
+
+def test_the_plan_names_a_branch_that_may_break(init_site):
+    site = init_site("site", "--role", "primary", "--code", "3x", "--nodes", 3, "--logs", 1)
+    site.start_all().client().call("SET", "key", "value")
+    site.run("branch", "create", "drill", "--port-offset", 100)
+    nodes = site.processes("node")
+    for node in nodes:
+        site.kill(node["name"])
+        blocks = site.dir / node["data_dir"] / "blocks"
+        shutil.rmtree(blocks / "0")
+        for journal in blocks.glob("journal*"):
+            journal.unlink()
+    for node in nodes:
+        site.start(node)
+
+    def plan():
+        said = site.run("accept-loss", "--empty", expect=None).stdout
+        return "Log 0" in said and said
+
+    assert "Branch drill" in wait_until(plan, "the loss to be listed")
+
+
+def test_no_all_clear_is_given_while_an_open_log_cannot_read_a_table(init_site):
+    site = init_site("site", "--role", "primary", "--code", "rs(2,2)", "--nodes", 9, "--logs", 1)
+    site.start_all().wait_all_up()
+    site.client().call("SET", "key", "value")
+    site.run("checkpoint")
+    owner = site.status()["logs"][0]["owner"]
+    table = next(site.dir.glob("*/blocks/0/tables/*.table")).name
+    holders = {file.parents[3].name for file in site.dir.glob(f"*/blocks/0/tables/{table}")}
+    for name in sorted(holders - {owner})[:3]:
+        site.kill(name)
+    wait_until(lambda: site.status()["stripes"]["unreadable"], "the table to be out of reach")
+    assert "No log is waiting" not in site.run("accept-loss", "--yes", expect=1).stdout

@@ -1,5 +1,7 @@
 #include "cli/operate/loss_request.h"
 
+#include <ranges>
+
 #include "cluster/members/landing_streams.h"
 
 namespace harbor {
@@ -11,7 +13,7 @@ AcceptedLoss LossRequest::LossOf(const LogStatus& status) const {
 }
 
 std::string LossRequest::Describe(std::span<const LogStatus> lost, const std::set<LogId>& waiting,
-                                  bool keeps_history) const {
+                                  bool keeps_history, const Branches& branches) const {
   std::string text;
   const auto add = [&](LogId id, std::string_view problem, AcceptedLoss loss) {
     const bool empties = loss == AcceptedLoss::kWholeLog;
@@ -33,7 +35,21 @@ std::string LossRequest::Describe(std::span<const LogStatus> lost, const std::se
   for (const LogId id : waiting) {
     add(id, "its last writes may have been only in a stream that is lost", AcceptedLoss::kTail);
   }
+  for (const Branch& branch : branches.all) {
+    text += fmt::format(
+        "Branch {} shares the data of these logs, and may be unreadable for good.\n", branch.name);
+  }
   return text;
+}
+
+std::set<uint32_t> MayHaveLost(std::span<const LogStatus> logs, Code code) {
+  std::set<uint32_t> ids;
+  for (const LogStatus& log : logs) {
+    const auto beyond_code = log.health.stripes_by_lost | std::views::drop(code.m + 1);
+    if (log.has_lost || std::ranges::any_of(beyond_code, [](uint64_t count) { return count > 0; }))
+      ids.insert(Raw(log.id));
+  }
+  return ids;
 }
 
 }  // namespace harbor

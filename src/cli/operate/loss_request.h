@@ -15,7 +15,10 @@ struct LossRequest {
   AcceptedLoss LossOf(const LogStatus& status) const;
   // Lines that name the most that each log can lose. The `waiting` ones wait for lost streams.
   std::string Describe(std::span<const LogStatus> lost, const std::set<LogId>& waiting,
-                       bool keeps_history) const;
+                       bool keeps_history, const Branches& branches = {}) const;
 };
+
+// The logs that have lost data, or cannot read some, and so may soon say that they have.
+std::set<uint32_t> MayHaveLost(std::span<const LogStatus> logs, Code code);
 
 }  // namespace harbor

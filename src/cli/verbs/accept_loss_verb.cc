@@ -39,12 +39,14 @@ class AcceptLossVerb : public Verb {
            fmt::join(unsettled, ", "));
     }
     if (logs.empty()) {
+      RequireNoOtherLoss(admin, {});
       fmt::print("No log is waiting for lost data.\n");
       return kExitSuccess;
     }
     if (IsUnfilled(logs.front())) return GiveUpSeed(admin, logs.front().id);
-    const bool keeps_history = admin.view().settings.KeptHistory().keep_ms != 0;
-    fmt::print("{}", request_.Describe(logs, waiting, keeps_history));
+    const Settings& settings = admin.view().settings;
+    const bool keeps_history = settings.KeptHistory().keep_ms != 0;
+    fmt::print("{}", request_.Describe(logs, waiting, keeps_history, settings.branches));
     RequireYes();
 
     Outcomes outcomes;
@@ -59,10 +61,25 @@ class AcceptLossVerb : public Verb {
         code = kExitFailure;
       }
     }
+    if (code == kExitSuccess) RequireNoOtherLoss(admin, outcomes);
     return code;
   }
 
  private:
+  // A log says that it has lost data only once its repair has failed.
+  void RequireNoOtherLoss(Admin& admin, const Outcomes& accepted) const {
+    std::vector<LogStatus> logs = admin.Run(admin.site().HeldLogs());
+    std::erase_if(logs, [&](const LogStatus& log) {
+      return accepted.contains(log.id) || (request_.log && *request_.log != Raw(log.id));
+    });
+    const std::set<uint32_t> others = MayHaveLost(logs, admin.view().settings.code);
+    if (others.empty()) return;
+    Fail(Fault::kUnavailable,
+         "these logs cannot read some of their data, and nothing of theirs was given up: {}; start "
+         "every node that still has its disk, and run this again",
+         fmt::join(others, ", "));
+  }
+
   // The logs in question that are neither open nor known to have lost data.
   std::set<uint32_t> Unsettled(const std::vector<LogStatus>& heard, uint32_t count) const {
     std::set<uint32_t> logs;
