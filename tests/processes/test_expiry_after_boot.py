@@ -236,3 +236,22 @@ def test_status_names_a_branchs_outage(init_site):
     assert ["settle-outage --branch drill" in text for text in wait_until(advice)] == [True]
     site.run("settle-outage", "--branch", "drill", "--yes")
     assert not advice()
+
+
+def test_a_length_from_a_date_that_a_peer_had_denied_needs_force(init_site):
+    shape = ("--code", "3x", "--nodes", 3, "--logs", 1)
+    west = init_site("west", "--role", "standby", *shape).start_all()
+    east = init_site("east", "--role", "primary", *shape).start_all()
+    boot_later(east, -TEN_HOURS_MS).call("SET", "first", 1)
+    east.run("settle-outage", "--outage", "0s", "--yes")
+    east.run("peer", "add", "west", "--peer-config", west.config)
+    wait_until(lambda: any(advice["topic"] == "peer-clock" for advice in east.status()["advice"]))
+    east.client().call("SET", "lease", "held", "EX", 3600)
+    east.wait_mirrored("west")
+    power_off(east)
+    boot_later(west, 0)
+    west.run("promote", "--yes")
+    assert "when the outage began" in west.run("settle-outage", "--yes", expect=1).stderr
+    assert "--force" in west.run("settle-outage", "--outage", "9h", "--yes", expect=1).stderr
+    west.run("settle-outage", "--outage", "0s", "--yes")
+    assert west.client().call("GET", "lease") == b"held"

@@ -72,9 +72,30 @@ Task<int64_t> DateAheadMs(Site& site) {
   co_return ClocksAgree(earliest_ms, 0) ? 0 : -earliest_ms;
 }
 
+std::vector<Term> LastTerms(Admin& admin, const std::vector<LogStatus>& logs) {
+  const auto describe = [&](size_t i) { return admin.CallOwner(DescribeLog{logs[i].id}); };
+  std::vector<Term> terms;
+  for (auto& log : admin.Run(Admin::ForEach<LogDescription>("", logs.size(), describe))) {
+    terms.push_back(log->history.TimesAt(log->end.position));
+  }
+  return terms;
+}
+
+bool BeganByDeniedDate(const Term& term) {
+  const std::vector<Gap>& gaps = term.gaps.remembered;
+  const auto open = std::ranges::find_if(gaps, [](const Gap& gap) { return !gap.length_ms; });
+  // A log stores a gap only with its first entry after it.
+  return open != gaps.end() ? open->date_was_denied : term.gaps.date_is_denied;
+}
+
 // Nothing brings an expired key back, so neither a slip of the hand nor one wrong clock must be
 // enough to expire it.
 void RequireSupportOfDates(Admin& admin, const std::vector<LogStatus>& logs, int64_t outage_ms) {
+  if (outage_ms > 0 && std::ranges::any_of(LastTerms(admin, logs), BeganByDeniedDate)) {
+    Fail(Fault::kRefused,
+         "the cluster's date differed from its machines' or a peer's clocks when the outage began, "
+         "so nothing can check that length; add --force if you are sure of it");
+  }
   const auto by_dates = [](const LogStatus& log) { return log.open_gaps.value().TotalByDatesMs(); };
   const int64_t ahead_ms = admin.Run(DateAheadMs(admin.site()));
   const int64_t most_ms =
@@ -88,9 +109,7 @@ void RequireSupportOfDates(Admin& admin, const std::vector<LogStatus>& logs, int
 
 // Logs learn of wrong clocks a moment apart, so one that doubts the dates speaks for all.
 void RequireUsableDates(Admin& admin, const std::vector<LogStatus>& logs) {
-  const auto describe = [&](size_t i) { return admin.CallOwner(DescribeLog{logs[i].id}); };
-  for (auto& log : admin.Run(Admin::ForEach<LogDescription>("", logs.size(), describe))) {
-    Term term = log->history.TimesAt(log->end.position);
+  for (Term& term : LastTerms(admin, logs)) {
     term.gaps.SettleByDates(term.AheadOfDate());
   }
 }
@@ -115,7 +134,7 @@ class SettleOutage : public Verb {
     AddConfigOption(app, path_);
     app.add_option("--outage", outage_,
                    "How long the site was off in all, such as 12min, if its dates do not tell");
-    app.add_flag("--force", force_, "Accept an --outage that is longer than the dates show")
+    app.add_flag("--force", force_, "Accept an --outage that the dates do not support")
         ->needs("--outage");
     app.add_option("--branch", branch_, "Settle this branch instead of the cluster");
     app.add_option("--log", only_, "Settle only these logs, such as 0,3")->delimiter(',');

@@ -138,7 +138,7 @@ void Gaps::SettleByDates(int64_t ahead_of_date_ms) {
   if (first != remembered.end() && first->date_was_denied) {
     Fail(Fault::kRefused,
          "the cluster's date differed from its machines' or a peer's clocks when the outage began, "
-         "so it cannot tell the length; give the length with --outage");
+         "so it cannot tell the length; give the length with --outage and --force");
   }
   CheckLength(std::max<int64_t>(total_ms, 0));
   GiveToOpen(0, total_ms);
