@@ -8,6 +8,9 @@
 
 **Fix** It asks for a later reign first. A deposed site with no word is refused too, and so is one that [a rival has stopped](a-sites-clocks-order-promotions.md).
 
-**Test** `TwoPromotions*.ADeposedPrimary*` and `TwoPromotions.TheWinnerThatStoppedGoesOnOnlyByForce`. All three failed before.
+The same model saw the first primary pass while two rivals had stopped each other. It had one rival's word that it was awaited, which says nothing of what the other has confirmed. That happened at both levels.
+So a deposed primary that has none of its successor's entries is refused if it has any other peer.
 
-**Cost** A primary that a site of 0.4.0 has deposed always needs `--force`.
+**Test** `TwoPromotions*.ADeposedPrimary*`, `TwoPromotions.TheWinnerThatStoppedGoesOnOnlyByForce` and `StoppedRivals.*`. All failed before.
+
+**Cost** A primary that a site of 0.4.0 has deposed always needs `--force`, and so does a deposed one with several peers.

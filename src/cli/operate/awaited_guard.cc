@@ -39,6 +39,13 @@ std::string WhyMayLack(const Settings& own, const Word& word, const LogDescripti
     return "its latest primary has not been heard to wait for it";
   }
   if (!word || word->primary == own.name) return "";
+  // The word of one successor says nothing of what a rival has confirmed.
+  const auto may_be_rival = [&](const Peer& peer) { return peer.name != word->primary; };
+  if (is_deposed && is_past(held) && std::ranges::any_of(own.peers, may_be_rival)) {
+    return fmt::format(
+        "it has nothing from {}, and another of its peers may have been promoted too",
+        word->primary);
+  }
   const AwaitedPeers::Entry* entry = word->Find(own.name, own.id);
   if (entry == nullptr) {
     return fmt::format("it was no peer of {}: it was removed, or was fed only by a standby",
