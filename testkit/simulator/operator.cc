@@ -2,12 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cli/operate/branches.h"
 #include "cli/operate/peers.h"
 #include "cli/operate/recover.h"
 #include "cli/operate/rejoin.h"
 #include "cli/operate/switchover.h"
 #include "cli/operate/verify.h"
 #include "core/runtime/promise.h"
+#include "node/branch_shedding.h"
 #include "testkit/simulator/console.h"
 #include "testkit/simulator/settle.h"
 
@@ -107,7 +109,14 @@ Task<> Operator::Rejoin(Site& site, Site& primary, bool reseed) {
   Console console(site);
   Console primary_console(primary);
   Exporter exporter(*this);
-  co_await harbor::Rejoin(console, primary_console, exporter, reseed);
+  auto rejoined = co_await Try(harbor::Rejoin(console, primary_console, exporter, reseed));
+  // As the refusal advises, for the next try.
+  const std::string problem = rejoined.ok() ? "" : rejoined.error().what();
+  if (problem.find("still has the copy from before an earlier reseed") != std::string::npos) {
+    const Branch* old = console.settings().branches.Named(kOldCopyBranch);
+    if (old != nullptr) co_await DropBranch(console, *old);
+  }
+  *rejoined;
 }
 
 Task<> Operator::AddPeer(Site& site, Peer peer, bool force) {

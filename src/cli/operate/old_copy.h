@@ -8,9 +8,17 @@
 
 namespace harbor {
 
-bool HasCopyToKeep(const Settings& settings, const std::vector<LogDescription>& logs);
-// Throws kRefused if keeping one would drop an earlier one that may have more.
-Task<> CheckMayReplaceOldCopy(Site& site, std::vector<LogDescription> logs);
+// Invariant: a reseed empties a log only if it has tried to keep all that the log holds.
+struct OldCopyPlan {
+  bool makes_one = false;
+  // An earlier reseed has refilled these, while others still need its branch. They are not emptied.
+  std::set<LogId> spared;
+};
+
+// Throws kRefused if the logs could be kept only in the place of an earlier copy that may have
+// more.
+Task<OldCopyPlan> PlanOldCopy(Site& site, std::vector<LogDescription> logs,
+                              std::function<bool(size_t log)> can_catch_up);
 
 // For a cluster whose logs have stopped, and are each whole or empty. Yields why it keeps no such
 // copy. A reseed is the cure for damage and for full disks, so neither is an error.

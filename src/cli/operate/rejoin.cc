@@ -106,6 +106,23 @@ void CheckCanGoBack(const ForkedLog& forked) {
   CheckKeepsEntriesAfter(theirs, id, fork);
 }
 
+// As in a plain rejoin, and with the keys that a seed would bring.
+bool CanCatchUp(const ForkedLog& log) try {
+  CheckCanGoBack(log);
+  const Filter held = FilterOfCopy({&log.ours, 1}, {&log.theirs, 1});
+  const Peer* peer = log.theirs.settings.FindPeer(log.ours.settings.name);
+  return peer == nullptr || (held.Covers(peer->filter) && peer->filter.Covers(held));
+} catch (const Error&) {
+  return false;
+}
+
+Task<OldCopyPlan> PlanReseed(Site& site, const std::vector<LogDescription>& ours,
+                             const std::vector<LogDescription>& theirs) {
+  return PlanOldCopy(site, ours, [&ours, &theirs](size_t log) {
+    return CanCatchUp(FindFork(log, ours[log], theirs[log]));
+  });
+}
+
 // Checks all that can be known beforehand, and then stops the cluster's writes and batches.
 Task<> Yield(RoleChange& change, Site& primary, const Settings& leader, bool reseed,
              bool only_receives) {
@@ -122,7 +139,7 @@ Task<> Yield(RoleChange& change, Site& primary, const Settings& leader, bool res
   co_await CheckServes(primary, theirs);
   if (reseed) {
     co_await CheckCanSeed(site, ours, primary);
-    co_await CheckMayReplaceOldCopy(site, ours);
+    std::ignore = co_await PlanReseed(site, ours, theirs);
   }
   for (size_t log = 0; log < ours.size() && !reseed; ++log) {
     CheckCanGoBack(FindFork(log, ours[log], theirs[log]));
@@ -232,9 +249,14 @@ Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed, bool 
   }
   if (reseed) {
     co_await change.Check();
-    if (HasCopyToKeep(change.settings(), ours)) {
-      // Its seed may only just have ended.
-      co_await CheckMayReplaceOldCopy(site, ours);
+    // A seed may only just have ended.
+    const OldCopyPlan plan = co_await PlanReseed(site, ours, theirs);
+    for (const LogId log : plan.spared) {
+      co_await CheckCanRebuild(site, primary, forked[Raw(log)]);
+      kept[Raw(log)] = forked[Raw(log)].fork;
+    }
+    rejoined.spared = plan.spared.size();
+    if (plan.makes_one) {
       co_await DropUnfinishedSeeds(change, primary, leader, forked);
       rejoined.why_no_old_copy = co_await KeepOldCopy(site, LatestReign(theirs));
     }

@@ -15,6 +15,7 @@ struct Rejoined {
   uint64_t exported = 0;
   uint64_t rows = 0;  // Exported as well, where a log no longer held the writes.
   std::optional<std::string> why_no_old_copy;  // As KeepOldCopy yields it.
+  size_t spared = 0;                           // Logs that a reseed did not empty. See OldCopyPlan.
 };
 
 // Makes `site` a standby of `primary`: exports the writes that `primary` lacks, and goes back to

@@ -284,6 +284,12 @@ class RejoinVerb : public Verb {
       fmt::print(stderr, "{} keeps no old copy while it is seeded: {}\n", name,
                  *rejoined.why_no_old_copy);
     }
+    if (rejoined.spared > 0) {
+      fmt::print(stderr,
+                 "{} keeps {} that an earlier reseed had finished. To copy all again, let this one "
+                 "finish first.\n",
+                 name, CountText(rejoined.spared, "log", "logs"));
+    }
     const Settings& leader = from->view().settings;
     if (const Peer* peer = leader.FindPeer(name);
         peer != nullptr && (reseed_ || peer->filter.Covers(rejoined.held))) {

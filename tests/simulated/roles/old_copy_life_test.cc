@@ -1,6 +1,5 @@
 // When the copy from before a reseed is kept, and when it goes.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cli/operate/branches.h"
@@ -100,26 +99,58 @@ TEST(Reseed, DropsTheOldCopyThoughASwitchoverFollowsAtOnce) {
   scenario.Await("the old copy's end", [&] { return dr.view().settings.branches.all.empty(); });
 }
 
-TEST(OpenBug, ASecondReseedKeepsNoCopyOfWhatAFinishedLogGotSinceTheFirst) {
-  Pasts run(TwoLogs());
-  Operator user(run);
-  run.Change(run.primary());
-  AwaitMirrored(run, run.primary());
-  run.intercept = [](const Scenario::Message& message) {
-    return Scenario::Fate{.lost = message.method == SeedRows::kMethod && !message.reply &&
-                                  Unpack<SeedRows>(message.request).route.log != Scenario::kLog};
-  };
-  const auto reseed = [&] { return user.Rejoin(run.dr(), run.primary(), /*reseed=*/true); };
-  user.Complete("rejoin", reseed);
-  const Pasts::Mark held = run.Change(run.primary());
-  run.RunFor(10s);
-  user.Complete("rejoin", reseed);
+// Log 0 has finished its seed and got a write, while the other's does not arrive.
+class UnfinishedReseed : public testing::Test {
+ protected:
+  UnfinishedReseed() {
+    run.Change(run.primary());
+    AwaitMirrored(run, run.primary());
+    run.intercept = [this](const Scenario::Message& message) {
+      if (message.method != SeedRows::kMethod || message.reply) return Scenario::Fate{};
+      const LogId log = Unpack<SeedRows>(message.request).route.log;
+      return Scenario::Fate{.lost = log != Scenario::kLog || !held.value.empty()};
+    };
+    *Reseed();
+    run.RunFor(10s);
+    held = run.Change(run.primary());
+    run.RunFor(10s);
+  }
+
+  Result<> Reseed() { return crowd.Run(crowd.Rejoin(run.dr(), run.primary(), /*reseed=*/true)); }
+  Bytes ValueIn(LogId log) {
+    KeySource keys(console, log, std::vector{Pasts::kKey});
+    return run.Attempt(keys.Next())->at(0).part.value;
+  }
+  Branch OldCopy() {
+    *run.Attempt(console.Refresh());
+    return *console.settings().branches.Named(kOldCopyBranch);
+  }
+
+  Pasts run{TwoLogs()};
+  Crowd crowd{run};
   harbor::Site console = Pasts::Console(run.dr());
-  *run.Attempt(console.Refresh());
-  const LogId log = console.settings().branches.Named(kOldCopyBranch)->LogFor(Scenario::kLog);
-  KeySource keys(console, log, std::vector{Pasts::kKey});
-  const Bytes kept = run.Attempt(keys.Next())->at(0).part.value;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(kept, held.value), "kept");
+  Pasts::Mark held;
+};
+
+TEST_F(UnfinishedReseed, ASecondLeavesAFinishedLogAlone) {
+  const uint32_t number = OldCopy().number;
+  *Reseed();
+  EXPECT_EQ(OldCopy().number, number);
+  ASSERT_GT(run.Status(run.dr()).last, 0);
+  EXPECT_EQ(ValueIn(Scenario::kLog), held.value);
+  run.intercept = nullptr;
+  run.Await("the old copy's end", [&] { return run.dr().view().settings.branches.all.empty(); });
+  AwaitMirrored(run, run.primary());
+}
+
+TEST_F(UnfinishedReseed, ASecondIsRefusedIfAFinishedLogMustBeCopiedAgain) {
+  run.primary().ChangeSettings([](Settings& settings) { settings.peers[0].filter = {{"{b}"}}; });
+  run.RunFor(5s);
+  ASSERT_TRUE(FailedWith(Reseed(), Fault::kRefused, "from before an earlier reseed"));
+  EXPECT_TRUE(run.dr().view().settings.TakesEntries());
+  *run.Attempt(DropBranch(console, OldCopy()));
+  *Reseed();
+  EXPECT_EQ(ValueIn(OldCopy().LogFor(Scenario::kLog)), held.value);
 }
 
 }  // namespace
