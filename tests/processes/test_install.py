@@ -49,6 +49,8 @@ def test_the_debian_package_runs_the_main_job(tmp_path, start_pair):
     for verb in ("node", "etcd"):
         unit = (root / f"lib/systemd/system/harbor-{verb}@.service").read_text()
         assert f"ExecStart=harbor {verb} -c /etc/harbor/cluster.toml %i" in unit
+        # etcd's panics end with the code of a mistake in the file.
+        assert ("RestartPreventExitStatus=2" in unit) == (verb == "node")
     run_the_main_job(start_pair(binary=root / "usr/bin/harbor"))
 
 

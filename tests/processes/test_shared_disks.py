@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness import ReplyError, wait_until
+from harness.etcd_member import Member
 
 MIB = 2**20
 
@@ -64,3 +65,45 @@ def test_deletes_free_space_beside_a_program_that_keeps_taking_all_of_it(init_si
             del values[key]
         wait_until(lambda: site.status()["storage"]["disk_bytes"] < 3 * 25 * MIB, "the merges")
         assert all(client.call("GET", key) == value for key, value in values.items())
+
+
+@pytest.fixture
+def etcd_on_own_disk(init_site):
+    site = init_site("alone", "--role", "primary", "--nodes", 3)
+    (process,) = site.processes("etcd")
+    disk = Path(process["data_dir"])
+    disk.mkdir(parents=True)
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=256m", "own", disk]).returncode:
+        pytest.skip("this machine allows no mounts")
+    try:
+        member = Member(site, process)
+        member.start()
+        wait_until(member.get, "a quorum")
+        yield member, disk
+    finally:
+        subprocess.run(["umount", "--lazy", disk], check=True)
+
+
+def test_etcd_outlasts_a_full_disk_and_returns_with_its_data_if_it_does_not(etcd_on_own_disk):
+    member, disk = etcd_on_own_disk
+    database = disk / "member/snap/db"
+    wait_until(lambda: database.stat().st_blocks * 512 > 8 * MIB, "room to be set aside")
+    take_all_room([disk])
+    for _ in range(200):
+        value = os.urandom(10_000)
+        member.put(value)
+    member.fetch("/v3/maintenance/hash", b"{}")  # It commits first.
+    assert member.get() == [value]
+
+    def has_used_it_up():
+        with suppress(OSError):
+            for _ in range(8):
+                member.put(bytes(MIB // 2))
+        return not member.running()
+
+    wait_until(has_used_it_up, "etcd to exit")
+    take_all_room([disk])
+    member.start()
+    wait_until(lambda: not member.running(), "a start to fail")
+    (disk / "other").unlink()
+    assert wait_until(member.revive_and_get, "etcd to return") == [bytes(MIB // 2)]

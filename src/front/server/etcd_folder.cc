@@ -1,5 +1,9 @@
 #include "front/server/etcd_folder.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <fstream>
 
 #include "core/system/posix_disk.h"
@@ -15,6 +19,8 @@ constexpr uint64_t kLengthMask = (uint64_t{1} << 56) - 1;
 constexpr uint64_t kMetadataType = 1;  // Its data starts with the member's id.
 constexpr uint64_t kStateType = 3;     // Saved before a member votes or confirms anything.
 constexpr int kTagOfData = 0x1a;
+
+constexpr off_t kRoomAheadBytes = 16 * kMiB;
 
 struct LogHead {
   std::optional<uint64_t> id;
@@ -96,6 +102,18 @@ void MakeEtcdDataFolder(const EtcdMember& member) {
   fs::create_directories(member.data_dir / "member");
   // etcd warns of a folder that others may read.
   fs::permissions(member.data_dir / "member", fs::perms::owner_all);
+}
+
+void SetRoomAsideForEtcd(const EtcdMember& member) {
+  const int file = open((member.data_dir / "member/snap/db").c_str(), O_WRONLY | O_CLOEXEC);
+  if (file < 0) return;
+  struct stat status{};
+  if (fstat(file, &status) == 0 &&
+      status.st_blocks * S_BLKSIZE < status.st_size + kRoomAheadBytes / 2) {
+    // This changes neither the file's size nor its contents.
+    std::ignore = fallocate(file, FALLOC_FL_KEEP_SIZE, 0, status.st_size + kRoomAheadBytes);
+  }
+  close(file);
 }
 
 void SetEtcdDataAside(const EtcdMember& member) {

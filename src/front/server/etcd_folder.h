@@ -16,6 +16,11 @@ std::optional<uint64_t> StoredEtcdId(const EtcdMember& member);
 // Makes the folder `member`, in which etcd keeps its data, unless it exists.
 void MakeEtcdDataFolder(const EtcdMember& member);
 
+// etcd exits at its first write that finds no room. It sets room aside for its log, and this does
+// so for its database, as far as the disk allows. Call it often: the file grows, and can be
+// replaced.
+void SetRoomAsideForEtcd(const EtcdMember& member);
+
 // Leaves the folder without data. What it had replaces `member.old` in it.
 void SetEtcdDataAside(const EtcdMember& member);
 // The same, and forgets the backing and the first run, which prove nothing in a copy.

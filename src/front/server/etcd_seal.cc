@@ -90,6 +90,7 @@ void KeepEtcdDataSealed(const EtcdMember& member) {
   prctl(PR_SET_NAME, "harbor-seal");
   closefrom(0);
   while (getppid() == parent) {
+    SetRoomAsideForEtcd(member);
     Renew(member.data_dir);
   }
   std::_Exit(EXIT_SUCCESS);

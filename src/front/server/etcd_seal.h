@@ -13,7 +13,8 @@ namespace harbor {
 // seal is otherwise believed: earlier releases made none, and an operator removes it for a move.
 bool IsEtcdDataACopy(const EtcdMember& member);
 
-// Seals the folder, and forks a process that renews the seal until this one ends.
+// Seals the folder, and forks a process that renews the seal until this one ends. That process
+// also keeps room set aside for etcd.
 void KeepEtcdDataSealed(const EtcdMember& member);
 
 }  // namespace harbor
