@@ -27,6 +27,6 @@ The log and the sink keep the formats' limits, so stored data opens and a standb
 **Left** A standby with less memory than its primary still passes it, as does a node that reads or merges larger values from before. Only streaming every stage would mend those.
 A crowd of 48 writers of the largest values peaked at 443 MiB of 512 and 236 of 256, but at 151 of 128 and 115 of 64. Values of 100 kB gave 140 and 120 there, so lower limits would not help. Each peak includes 39 MiB of the program's own files, which the system can drop.
 
-**Cost** A node with under 1 GiB refuses values that 0.4.0 took. The manual no longer says that no request fails for memory.
+**Cost** A node with under 1 GiB refuses new values that 0.4.0 took. At first it [refused to move stored ones](small-nodes-refuse-stored-values.md) too. The manual no longer says that no request fails for memory.
 
 **Test** `test_the_largest_value_stays_within_the_least_memory` and `SizeLimitsTest.*`. `test_a_standby_with_less_memory_than_its_primary_stays_within_it` is expected to fail.

@@ -169,7 +169,7 @@ void Call::Run(const Command& command) const {
   }
   // A transaction or script is stopped as it grows. Its end is checked exactly.
   if (command.writes() && std::bit_width(data.effects().size()) > std::bit_width(bytes_before)) {
-    limits.Check(data.effects());
+    limits.Check(data.effects(), data.read_sizes());
   }
   if (command.dictates && data.effects().size() == bytes_before) {
     data.AddNote({EffectKind::kNoteWrite, args[command.keys.first]});

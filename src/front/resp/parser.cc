@@ -172,16 +172,25 @@ std::optional<Parser::Found> Parser::TakeBulkHeader(bool trusted) {
   if (!is_name && args_left_ + std::ssize(places_) > kMaxArgs) {
     return Drop("request exceeds the limit of 1048576 arguments");
   }
+  const SizeLimits limits =
+      std::cmp_greater(*size, limits_.value) && NamesStoredElement() ? SizeLimits() : limits_;
   // A script or a dump may be longer than a value.
-  if (std::cmp_greater(*size, std::min(kMaxValueBytes, limits_.entry))) {
+  if (std::cmp_greater(*size, std::min(kMaxValueBytes, limits.entry))) {
     return Drop(fmt::format("argument exceeds the limit of {}, or 64 KiB for a key",
-                            limits_.DescribeValue()));
+                            limits.DescribeValue()));
   }
-  if (next_ - start_ + *size > limits_.request) {
-    return Drop("request exceeds the limit of " + limits_.DescribeEntry());
+  if (next_ - start_ + *size > limits.request) {
+    return Drop("request exceeds the limit of " + limits.DescribeEntry());
   }
   places_.push_back({static_cast<uint32_t>(next_ - start_), static_cast<uint32_t>(*size)});
   return std::nullopt;
+}
+
+// A queue's worker sends an element back to remove it, however long that is.
+bool Parser::NamesStoredElement() const {
+  if (places_.empty()) return false;
+  const BytesView name = BytesView(buffer_).substr(start_ + places_[0].offset, places_[0].size);
+  return (places_.size() == 3 && Is(name, "lrem")) || (places_.size() == 2 && Is(name, "lpos"));
 }
 
 std::optional<Parser::Found> Parser::TakeBulk() {

@@ -55,6 +55,8 @@ class Parser {
 
   size_t TakenBytes() const;
   size_t LikelyTextToCome() const;
+  // Of the argument that comes next.
+  bool NamesStoredElement() const;
 
   // Each takes one step, and yields nothing if another should follow.
   std::optional<Found> TakeInline(bool trusted);

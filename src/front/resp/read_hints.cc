@@ -53,4 +53,24 @@ void AddReadHints(const RequestList& list, size_t first, std::vector<ReadHint>& 
   AddUpTo(hints.size() + Job::kMostHints, list, first, hints);
 }
 
+std::vector<ReadHint> HintsOfLongRequest(const RequestList& list,
+                                         const RequestList::Request& request) {
+  const RequestList& holder = request.multi ? request.multi->commands : list;
+  if (holder.bytes() <= Job::kMostHints || holder.blind()) return {};
+  const auto commands = request.multi ? std::span(holder.requests()) : std::span(&request, 1);
+  size_t args = 0;
+  for (const RequestList::Request& one : commands) {
+    args += one.arg_count;
+  }
+  if (args <= Job::kMostHints) return {};
+  std::vector<ReadHint> hints;
+  hints.reserve(args);  // Pages that stay unused take no memory.
+  std::vector<BytesView> scratch;
+  for (const RequestList::Request& one : commands) {
+    if (one.command) AddForCommand(*one.command, holder.ArgsOf(one, scratch), SIZE_MAX, hints);
+  }
+  if (hints.size() <= Job::kMostHints) return {};
+  return hints;
+}
+
 }  // namespace harbor::resp

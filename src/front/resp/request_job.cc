@@ -76,6 +76,9 @@ void RequestJob::Answer(const RequestList::Request& request, Transaction& transa
       request.Refuse(plan_.refusal, reply);
       NoteError(plan_.refusal);
     } else {
+      if (auto hints = HintsOfLongRequest(*plan_.list, request); !hints.empty()) {
+        transaction.PrefetchInParts(std::move(hints));
+      }
       request.multi ? RunMulti(*request.multi, transaction, reply)
                     : RunCommand(*plan_.list, request, transaction, reply);
       if (blocking_.wish && blocking_.wish->keys.size() > kMostAwaitedKeys) {
@@ -116,7 +119,7 @@ void RequestJob::Answer(const RequestList::Request& request, Transaction& transa
 }
 
 void RequestJob::EndEntry(Transaction& transaction) {
-  context_->sizes.Check(transaction.effects());
+  context_->sizes.Check(transaction.effects(), transaction.read_sizes());
   std::vector<size_t> changed;
   BytesView rest = plan_.notes_keys ? transaction.effects() : BytesView();
   while (const std::optional<Effect> effect = TakeEffect(rest)) {

@@ -138,7 +138,7 @@ void Scripts::Run(const Script& script, const Call& call, WriteCheck check_write
   // Beyond the free part, a script's memory is borrowed as room for its reply would be.
   const auto allow = [&](size_t bytes) {
     if (bytes <= kFreeBytes) return;
-    if (bytes > call.limits.reply) {
+    if (bytes > call.limits.After(call.data.read_sizes()).reply) {
       Fail(Fault::kInvalid,
            "script exceeded the limit of memory (storage.memory), and changed nothing");
     }

@@ -4,12 +4,14 @@
 #include <bit>
 
 #include "front/resp/reply.h"
-#include "log/state/entry.h"
+#include "log/state/transaction.h"
 
 namespace harbor::resp {
 namespace {
 
 constexpr size_t kMemoryForAnySize = 1 * kGiB;
+// A member of a set or a sorted set takes two rows, and the new key may be longer.
+constexpr uint64_t kMostGrowthOfCopy = 4;
 
 std::string Describe(size_t bytes, size_t most, std::string_view what) {
   const bool is_whole = bytes % kMiB == 0;
@@ -28,16 +30,20 @@ SizeLimits SizeLimits::ForMemory(size_t memory_bytes) {
           .reply = step / 8};
 }
 
+SizeLimits SizeLimits::After(ReadSizes read) const {
+  return read.longest > value ? SizeLimits() : *this;
+}
+
 std::string SizeLimits::DescribeValue() const { return Describe(value, kMaxValueBytes, "a value"); }
 
 std::string SizeLimits::DescribeEntry() const {
   return Describe(entry, kMaxEntryBytes, "an entry");
 }
 
-void SizeLimits::Check(BytesView effects) const {
+void SizeLimits::Check(BytesView effects, ReadSizes read) const {
   // The log itself keeps to the formats' limits.
-  if (entry == kMaxEntryBytes || effects.size() <= value) return;
-  const bool is_too_long = effects.size() > entry;
+  if (After(read).entry == kMaxEntryBytes || effects.size() <= value) return;
+  const bool is_too_long = effects.size() > entry + kMostGrowthOfCopy * read.total;
   while (const std::optional<Effect> effect = TakeEffect(effects)) {
     if (!TraitsOf(effect->kind).Has(KindTraits::kGrows)) continue;
     if (effect->value.size() > value) {

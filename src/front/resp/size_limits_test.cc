@@ -45,12 +45,55 @@ TEST_F(SizeLimitsTest, ALongerMessageThatIsStoredCountsAsOneValue) {
   EXPECT_THAT(caller.Ask("XINFO STREAM b"), EndsWith("field"));
 }
 
+// Fills the logs through a node with the default memory.
+class SmallerNodeTest : public SessionTest {
+ protected:
+  SmallerNodeTest() { options.sizes = SizeLimits::ForMemory(64 * kMiB); }
+
+  void Store(const std::vector<Bytes>& words) {
+    before_.SendBytes(Encode(words));
+    ASSERT_THAT(before_.Replies(), MatchesRegex("\\+OK|:[0-9]+"));
+  }
+
+  const Bytes long_value_ = Bytes(11 * kMiB, 'v');
+
+ private:
+  Node large_{router, options};
+  Caller before_{world, large_};
+};
+
+TEST_F(SmallerNodeTest, AQueueGetsPastALongerElementThatIsStored) {
+  Store({"RPUSH", "{b}todo", long_value_, "next"});
+  Caller& caller = Connect();
+  EXPECT_EQ(caller.Ask("LMOVE {b}todo {b}doing LEFT RIGHT").substr(0, 12), "$11534336 vv");
+  caller.SendBytes(Encode({"LREM", "{b}doing", "1", long_value_}));
+  EXPECT_EQ(caller.Ask("LMOVE {b}todo {b}doing LEFT RIGHT"), ":1 $4 next");
+}
+
+TEST_F(SmallerNodeTest, ALongerValueThatIsStoredCanBeChangedButLiftsNoOtherRequestsLimits) {
+  Store({"SET", "b", long_value_});
+  Caller& caller = Connect();
+  EXPECT_EQ(caller.Ask("APPEND b v;RENAME b {b}2"), ":11534337 +OK");
+  caller.SendBytes(
+      Encode({"EVAL", "return redis.call('SET', 'b', redis.call('GET', '{b}2'))", "1", "b"}));
+  EXPECT_THAT(caller.Ask("STRLEN b;SETRANGE {b}3 600000 v"),
+              MatchesRegex(".OK :11534337 .*512 KiB for a value.*"));
+}
+
+TEST_F(SmallerNodeTest, ACollectionThatIsLargerThanAnEntryCanBeRewritten) {
+  const Bytes element(100 * kKiB, 'v');
+  for (int i = 0; i < 40; ++i) {
+    Store({"RPUSH", "b", i == 20 ? "middle" : element});
+  }
+  EXPECT_EQ(Connect().Ask("LINSERT b BEFORE middle new;RENAME b {b}2"), ":41 +OK");
+}
+
 TEST(SizeLimits, LetDeletesOfAnySizePass) {
   Bytes effects;
   while (effects.size() < 4 * kMiB) {
     AppendEffect(effects, {EffectKind::kDeleteString, Bytes(kKiB, 'k')});
   }
-  EXPECT_NO_THROW(SizeLimits::ForMemory(64 * kMiB).Check(effects));
+  EXPECT_NO_THROW(SizeLimits::ForMemory(64 * kMiB).Check(effects, {}));
 }
 
 }  // namespace

@@ -186,8 +186,9 @@ void SetNew(const Call& call) { call.reply.Integer(SetPairs(call, /*only_new=*/t
 
 // Writes `part` at `offset`, padding with zeros, and answers the new length.
 void Overwrite(const Call& call, Key key, size_t offset, BytesView part) {
-  if (offset + part.size() > call.limits.value) {
-    throw Abort("ERR string would exceed the limit of " + call.limits.DescribeValue());
+  const SizeLimits limits = call.limits.After(call.data.read_sizes());
+  if (offset + part.size() > limits.value) {
+    throw Abort("ERR string would exceed the limit of " + limits.DescribeValue());
   }
   const size_t size = std::max(key.value.size(), offset + part.size());
   call.data.SetRange(call.args[1], std::move(key), offset, part);

@@ -40,12 +40,30 @@ bool KeyReader::Hides(Deadline deadline) {
   return fate == LogTime::Fate::kExpired;
 }
 
+void KeyReader::BeginRequest() {
+  read_sizes_ = {};
+  parts_.reset();
+}
+
+void KeyReader::FetchPartFor(BytesView key, std::optional<BytesView> name) {
+  if (!parts_) return;
+  if (base().on_loop) throw NeedsThread();
+  const std::span<const ReadHint> part = parts_->PartFor(key, name);
+  if (!part.empty()) parts_->NoteFetched(base().Fetch(part, MayHaveHashes()));
+}
+
+void KeyReader::NoteValue(size_t bytes) {
+  read_sizes_ = {std::max(read_sizes_.longest, bytes), read_sizes_.total + bytes};
+}
+
 Transaction::Key KeyReader::StoredString(BytesView key) {
+  FetchPartFor(key);
   const Bytes row_key = RowKey(RowKind::kString, key);
   std::optional<Bytes> stored = rows().Get(row_key);
   if (!stored) return {};
   Count(0, stored->size() / kCopySpeedup);
   const Row row = ParseRow(row_key, *stored);
+  NoteValue(row.value.size());
   stored->erase(0, stored->size() - row.value.size());
   return {.type = Type::kString, .deadline = row.deadline, .value = std::move(*stored)};
 }
@@ -53,6 +71,7 @@ Transaction::Key KeyReader::StoredString(BytesView key) {
 Transaction::Key KeyReader::StoredHash(BytesView key) {
   if (!MayHaveHashes()) return {};
   if (last_hash_ && last_hash_key_ == key) return *last_hash_;
+  FetchPartFor(key);
   const Bytes row_key = RowKey(RowKind::kHash, key);
   Key hash;
   if (const std::optional<Bytes> stored = rows().Get(row_key)) {
@@ -74,7 +93,9 @@ Transaction::Key KeyReader::Get(BytesView key) {
 }
 
 std::optional<Bytes> KeyReader::GetMember(BytesView key, MemberKind member, BytesView name) {
+  FetchPartFor(key, name);
   std::optional<Bytes> value = rows().Get(MemberRowKey(key, member, name));
+  if (value) NoteValue(value->size());
   Count(member != MemberKind::kField, key.size() + name.size() + (value ? value->size() : 0));
   return value;
 }
@@ -87,6 +108,8 @@ void KeyReader::Count(uint64_t rows, size_t bytes) {
 RowVisitor KeyReader::Counting(size_t prefix_bytes, const FieldVisitor& visit) {
   return [this, prefix_bytes, &visit](BytesView row_key, BytesView value) {
     Count(1, row_key.size() + value.size());
+    NoteValue(value.size());
+    read_sizes_.total += row_key.size();
     return visit(row_key.substr(prefix_bytes), value);
   };
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "log/state/hints_in_parts.h"
 #include "log/state/read_ahead.h"
 #include "log/state/rows.h"
 #include "log/state/transaction.h"
@@ -20,6 +21,8 @@ class KeyReader : public Transaction {
   std::optional<Bytes> ScanKeys(Type type, BytesView from, const KeyVisitor& visit) final;
   uint64_t EstimateKeys(Type type) final;
   void Prefetch(std::span<const ReadHint> hints) final;
+  void PrefetchInParts(std::vector<ReadHint> hints) final { parts_.emplace(std::move(hints)); }
+  ReadSizes read_sizes() const final { return read_sizes_; }
   void CountWork(size_t bytes) final { Count(0, bytes); }
   void SetRowCheck(std::function<void()> check) final { row_check_ = std::move(check); }
 
@@ -32,6 +35,8 @@ class KeyReader : public Transaction {
   // Is told of all that counts for AllowRows.
   virtual void PassOver(uint64_t /*rows*/, size_t /*bytes*/) {}
 
+  // For AllowRows.
+  void BeginRequest();
   // The key's string or header, expired or not. Its type is kNone if there is no such row.
   Key StoredString(BytesView key);
   Key StoredHash(BytesView key);
@@ -48,12 +53,16 @@ class KeyReader : public Transaction {
   std::optional<WallMs> stop_after_ms_;
 
  private:
+  void FetchPartFor(BytesView key, std::optional<BytesView> name = {});
+  void NoteValue(size_t bytes);
   void Count(uint64_t rows, size_t bytes);
   void Walk(BytesView from, BytesView to, ScanOrder order, const RowVisitor& visit);
   RowVisitor Counting(size_t prefix_bytes, const FieldVisitor& visit);
 
   std::function<void()> row_check_;
   uint64_t reads_ = 0;
+  ReadSizes read_sizes_;
+  std::optional<HintsInParts> parts_;
   // A command looks a key up, and then the change that it makes does so again.
   std::optional<Key> last_hash_;
   Bytes last_hash_key_;

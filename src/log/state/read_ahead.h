@@ -13,11 +13,13 @@ class ReadAhead final : public Snapshot {
   }
   // Each replaces the rows fetched before. Whoever gives older rows must hide those that changed.
   void Use(std::shared_ptr<const Prefetched> rows) { fetched_ = std::move(rows); }
-  void Fetch(std::span<const ReadHint> hints, bool may_have_hashes) {
+  // Returns the size of the rows.
+  size_t Fetch(std::span<const ReadHint> hints, bool may_have_hashes) {
     fetched_.reset();
     auto rows = std::make_shared<Prefetched>();
     rows->Fetch(*base_, hints, may_have_hashes, Prefetched::Reach::kAll);
     fetched_ = std::move(rows);
+    return fetched_->bytes();
   }
 
   Applied applied() const override { return base_->applied(); }
@@ -30,11 +32,11 @@ class ReadAhead final : public Snapshot {
   }
   void Scan(BytesView from, BytesView to, const RowVisitor& visit) const override {
     if (on_loop) throw NeedsThread();
-    if (!fetched_ || !fetched_->Scan(from, to, visit)) base_->Scan(from, to, visit);
+    if (!ScanFetched(from, to, visit)) base_->Scan(from, to, visit);
   }
   void Walk(BytesView from, BytesView to, const RowVisitor& visit,
             const GapVisitor& gap) const override {
-    if (!fetched_ || !fetched_->Scan(from, to, visit)) base_->Walk(from, to, visit, gap);
+    if (!ScanFetched(from, to, visit)) base_->Walk(from, to, visit, gap);
   }
   void WalkBack(BytesView from, BytesView to, const RowVisitor& visit,
                 const GapVisitor& gap) const override {
@@ -46,6 +48,11 @@ class ReadAhead final : public Snapshot {
   bool on_loop = false;  // If so, the snapshot is asked only what it knows at once.
 
  private:
+  bool ScanFetched(BytesView from, BytesView to, const RowVisitor& visit) const {
+    const std::shared_ptr<const Prefetched> rows = fetched_;  // `visit` may fetch others.
+    return rows && rows->Scan(from, to, visit);
+  }
+
   std::shared_ptr<const Snapshot> base_;
   std::shared_ptr<const Prefetched> fetched_;
 };

@@ -33,7 +33,10 @@ class SnapshotReading final : public Reading, private KeyReader {
   const Snapshot& rows() override { return snapshot_; }
   ReadAhead& base() override { return snapshot_; }
 
-  void AllowRows(uint64_t /*rows*/) override { rows_passed_ = 0; }
+  void AllowRows(uint64_t /*rows*/) override {
+    BeginRequest();
+    rows_passed_ = 0;
+  }
   // A read that may be stopped has one of the few places for short ones.
   void PassOver(uint64_t rows, size_t bytes) override {
     rows_passed_ += rows + bytes / kBytesPerRow;

@@ -20,6 +20,12 @@ struct ReadHint {
   int8_t end = 0;
 };
 
+// The sizes of the stored values that a request has read.
+struct ReadSizes {
+  size_t longest = 0;
+  uint64_t total = 0;
+};
+
 // Thrown, in place of a read, at a job that runs on the loop and would hold it up.
 struct NeedsThread {};
 
@@ -91,6 +97,8 @@ class Transaction {
   // In the log's turn, lets reads and ChangeMembers pass over this many rows from now on. A large
   // row counts as several. A string or field that is looked up by name counts only by its size.
   virtual void AllowRows(uint64_t /*rows*/) {}
+  // Since AllowRows.
+  virtual ReadSizes read_sizes() const = 0;
   // Counts a command's own work, as if it had read so many bytes.
   virtual void CountWork(size_t bytes) = 0;
   // Has `check` called every so many rows, until it is replaced. It throws to end a command.
@@ -101,6 +109,10 @@ class Transaction {
   // Makes reads of these keys quick, by waiting for the tables once and not for each in turn. It
   // changes no result and never throws. It replaces the last call's hints.
   virtual void Prefetch(std::span<const ReadHint> hints) = 0;
+
+  // For more keys than Prefetch could hold, in about the order of their use. A part is fetched each
+  // time that the reads come to it. What the hints name must last until the next AllowRows.
+  virtual void PrefetchInParts(std::vector<ReadHint> hints) = 0;
 
   // Null unless it may write.
   virtual ComingRows* coming_rows() { return nullptr; }

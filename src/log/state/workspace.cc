@@ -219,6 +219,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
   }
 
   void AllowRows(uint64_t rows) override {
+    BeginRequest();
     rows_allowed_ = rows;
     rows_passed_ = 0;
   }
