@@ -7,12 +7,6 @@
 #include "log/state/watch_table.h"
 
 namespace harbor::resp {
-namespace {
-
-// More than one for each connection that a node takes by default.
-constexpr size_t kMostWatches = 16'384;
-
-}  // namespace
 
 uint32_t SumOfCommands(const RequestList& commands) {
   uint64_t sum = 0;
@@ -48,8 +42,7 @@ std::set<uint32_t> KeysWatchedBy(const Multi& multi) {
 void LostWatches::Note(const LostWatch& watch) {
   const std::lock_guard lock(mutex_);
   // Some libraries end every connection with a reset.
-  const size_t most = watch.commands ? kMostWatches / 4 : kMostWatches;
-  if (kept_.size() >= most && !kept_.contains(KeyOf(watch))) return;
+  if (watch.commands && kept_.size() >= kMany / 4 && !kept_.contains(KeyOf(watch))) return;
   Kept& kept = kept_.try_emplace(KeyOf(watch), Kept{watch, Now()}).first->second;
   if (watch.settled && !kept.watch.settled) kept = {watch, kept.noted_at};
   noted_.Notify();
@@ -92,6 +85,14 @@ bool LostWatches::Stop(const Multi& multi) {
 bool LostWatches::HasAny(uint64_t sender, uint16_t slot) const {
   const std::lock_guard lock(mutex_);
   return kept_.lower_bound({sender, slot, 0}) != kept_.upper_bound({sender, slot, UINT64_MAX});
+}
+
+bool LostWatches::HasTooManyOf(uint64_t sender) const {
+  const std::lock_guard lock(mutex_);
+  if (kept_.size() < kMany) return false;
+  const auto further =
+      std::ranges::next(kept_.lower_bound({sender, 0, 0}), kMany / 16, kept_.end());
+  return further != kept_.end() && further->second.watch.sender == sender;
 }
 
 std::vector<LostWatch> LostWatches::Unsettled() const {

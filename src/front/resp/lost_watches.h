@@ -40,11 +40,17 @@ class LostWatches {
   // Libraries give up sooner.
   static constexpr Duration kLifetime = 1min;
 
+  // More than one for each connection that a node takes by default. From here on it refuses some
+  // new watches, since it may forget none.
+  static constexpr size_t kMany = 16'384;
+
   // May be repeated, in any order: a watch that is settled stays so.
   void Note(const LostWatch& watch);
   // Whether one stops this transaction. Only this may be called from another thread.
   bool Stop(const Multi& multi);
   bool HasAny(uint64_t sender, uint16_t slot) const;
+  // Whether there are many, and a large share of them is this sender's.
+  bool HasTooManyOf(uint64_t sender) const;
   // Those that would stop any transaction.
   std::vector<LostWatch> Unsettled() const;
 

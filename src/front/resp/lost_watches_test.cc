@@ -41,6 +41,30 @@ TEST_F(LostWatchesTest, ABrokenConnectionStopsOneUnwatchedWriteOnItsSlot) {
   EXPECT_EQ(Connect().Ask("MULTI;INCR b;EXEC"), "+OK +QUEUED *1 :2");
 }
 
+TEST_F(LostWatchesTest, NoneIsForgottenAmongVeryMany) {
+  watcher->Ask("WATCH b");
+  for (uint64_t id = 0; id < 20'000; ++id) {
+    node().jobs->lost_watches.Note({.sender = 1, .id = id, .keys = {1}});
+  }
+  EXPECT_EQ(Connect().Ask("WATCH {b}2;UNWATCH"), "+OK +OK");
+  watcher.reset();
+  EXPECT_TRUE(IsRefused(node()));
+}
+
+TEST_F(LostWatchesTest, AHostThatHasLostVeryManyGetsNoNewOnesForAWhile) {
+  node().watch_relay.Connect([this](NodeId, const auto& watches) { return TellHeir(watches); });
+  watcher->Ask("WATCH b");
+  watcher.reset();
+  LostWatch watch = node().jobs->lost_watches.Unsettled().at(0);
+  for (watch.id = 0; watch.id < 20'000; ++watch.id) {
+    node().jobs->lost_watches.Note(watch);
+  }
+  EXPECT_EQ(Connect().Ask("WATCH b;MULTI;INCR b;EXEC"),
+            "-ERR too many keys are watched on this node; try again later +OK +QUEUED *-1");
+  world.RunFor(LostWatches::kLifetime + 2s);
+  EXPECT_EQ(Connect().Ask("WATCH b;MULTI;INCR b;EXEC"), "+OK +OK +QUEUED *1 :1");
+}
+
 TEST_F(LostWatchesTest, AnExecThatIsSentAgainDoesNotRunUnchecked) {
   watcher->Ask("WATCH b");
   router.log(0).manual = true;

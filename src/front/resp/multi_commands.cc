@@ -8,6 +8,7 @@ constexpr size_t kAlwaysWatchedBytes = 4 * kKiB;
 constexpr size_t kBytesPerWatch = 64;
 // The longest string counts as half of this.
 constexpr uint64_t kMostRowsOfWatch = 1 << 12;
+constexpr size_t kCommandsPerTurn = 4096;
 
 void RejectIfLarge(const Client& client, const RequestList& commands) {
   const SizeLimits& limits = client.node.options.sizes;
@@ -56,6 +57,13 @@ Task<> AddWatches(std::shared_ptr<ServedLog> log, Args keys, Watching& watching)
   watching.watches.insert(watching.watches.end(), watches.begin(), watches.end());
 }
 
+// Each slot that a connection watches may leave a lost watch.
+bool HasRoomToLose(const Client& client, uint16_t slot) {
+  if (client.access < Access::kReadWrite || client.watching.slot == slot) return true;
+  if (client.watching.slot && client.node.watch_copies.size() >= LostWatches::kMany) return false;
+  return !client.node.jobs->lost_watches.HasTooManyOf(client.Sender());
+}
+
 Task<> WatchKeys(Client& client, Args args) {
   Node& node = client.node;
   Watching& watching = client.watching;
@@ -70,7 +78,8 @@ Task<> WatchKeys(Client& client, Args args) {
     bytes += key.size() + kBytesPerWatch;
   }
   if (bytes > kMaxWatchedBytes) Reject("ERR watched keys exceed the limit of 256 KiB");
-  if (bytes > kAlwaysWatchedBytes && !client.pipeline.account().HasRoomForLong()) {
+  if ((bytes > kAlwaysWatchedBytes && !client.pipeline.account().HasRoomForLong()) ||
+      !HasRoomToLose(client, slot)) {
     Reject("ERR too many keys are watched on this node; try again later");
   }
   co_await client.WithLog(slot, [&](auto log) { return AddWatches(log, keys, watching); });
@@ -120,10 +129,10 @@ void Discard(Client& client, Args /*args*/, Reply& reply) {
 }
 
 // A command without keys has no place among the log's changes, so it runs now and its reply waits.
-RequestList AnswerKeyless(Client& client, const RequestList& commands) {
-  RequestList answered;
+void AnswerKeyless(Client& client, const RequestList& commands,
+                   std::span<const RequestList::Request> part, RequestList& answered) {
   std::vector<BytesView> scratch;
-  for (const RequestList::Request& request : commands.requests()) {
+  for (const RequestList::Request& request : part) {
     const Args args = commands.ArgsOf(request, scratch);
     if (request.command->on_keys) {
       answered.Add(request.command, args, request.slot, request.protocol);
@@ -142,7 +151,42 @@ RequestList AnswerKeyless(Client& client, const RequestList& commands) {
     answered.Add(nullptr, encoded, 0, request.protocol);
     RejectIfLarge(client, answered);
   }
-  return answered;
+}
+
+void AnswerKeyless(Client& client, OpenMulti& open) {
+  if (!std::exchange(open.has_keyless, false)) return;
+  RequestList answered;
+  AnswerKeyless(client, open.commands, open.commands.requests(), answered);
+  open.commands = std::move(answered);
+}
+
+// Whether so many may be without keys that they would hold up the loop, and they can run before
+// EXEC has judged the transaction. Those that change the node may only if nothing can stop it.
+bool AnswersInParts(const Client& client) {
+  const OpenMulti& open = *client.multi;
+  if (!open.has_keyless || open.commands.requests().size() <= kCommandsPerTurn) return false;
+  if (open.spoiled || open.crosses_slots || client.watching.failed) return false;
+  return !open.changes_node || !(open.slot || open.has_script || client.watching.slot);
+}
+
+// The transaction stays open meanwhile, and its watches in force.
+Task<> AnswerKeylessInParts(Client& client) {
+  OpenMulti& open = *client.multi;
+  RequestList answered;
+  try {
+    for (std::span rest = open.commands.requests(); !rest.empty();) {
+      const auto part = rest.first(std::min(rest.size(), kCommandsPerTurn));
+      AnswerKeyless(client, open.commands, part, answered);
+      rest = rest.subspan(part.size());
+      co_await NextTurn();
+    }
+  } catch (const std::exception&) {
+    client.multi.reset();
+    client.Unwatch();
+    throw;
+  }
+  open.commands = std::move(answered);
+  open.has_keyless = false;
 }
 
 void ReplyWithoutKeys(const RequestList& commands, Reply& reply) {
@@ -170,7 +214,10 @@ void Exec(Client& client, Args args, Reply& reply) {
   if (watching.failed) return reply.NilArray();
   std::optional<uint16_t> slot = open.slot ? open.slot : watching.slot;
   if (!slot && open.has_script) slot = client.NearestSlot();
-  if (!slot) return ReplyWithoutKeys(AnswerKeyless(client, open.commands), reply);
+  if (!slot) {
+    AnswerKeyless(client, open);
+    return ReplyWithoutKeys(open.commands, reply);
+  }
   // The log may yet refuse the transaction, and they could not be undone.
   if (open.changes_node) {
     Reject(
@@ -183,7 +230,7 @@ void Exec(Client& client, Args args, Reply& reply) {
   if (watching.slot && client.RouteOf(client.node.LogOf(*slot)).elsewhere) {
     return reply.NilArray();
   }
-  if (open.has_keyless) open.commands = AnswerKeyless(client, open.commands);
+  AnswerKeyless(client, open);
   auto multi = std::make_shared<Multi>(std::move(open.commands), std::move(watching.watches),
                                        client.Sender(), *slot, client.id);
   client.watched_slots.NoteTransaction(*multi);
@@ -198,13 +245,16 @@ void Exec(Client& client, Args args, Reply& reply) {
 }
 
 Task<> ExecAfterOthers(Client& client, Args args, Reply& reply) {
-  co_return Exec(client, args, reply);
+  if (args.size() == 1 && AnswersInParts(client)) co_await AnswerKeylessInParts(client);
+  Exec(client, args, reply);
 }
 
 const Command& ChooseExec(Client& client, Args args) {
   static const Command kAfterOthers{
       .name = "exec", .arity = -1, .alone = ExecAfterOthers, .steers_multi = true};
-  const bool waits = client.multi && client.multi->shows_time && !client.pipeline.queues_idle();
+  if (!client.multi) return ResolveCommand(args);
+  const bool waits =
+      (client.multi->shows_time && !client.pipeline.queues_idle()) || AnswersInParts(client);
   return waits ? kAfterOthers : ResolveCommand(args);
 }
 

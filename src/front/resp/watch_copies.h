@@ -37,6 +37,8 @@ class WatchCopies {
   // Returns once the copies so far are kept. If the next node does not answer, it soon gives up:
   // only a second failure can then do harm.
   Task<> AwaitKept();
+  // Of this node's watches, in force or lost.
+  size_t size() const { return own_.size(); }
   void Keep(const CopyWatches& copies);
 
  private:
