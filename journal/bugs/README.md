@@ -703,3 +703,4 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [Reads failed if etcd restarted as holders died](reads-fail-when-etcd-restarts-as-holders-die.md)
 - [A doubt of `recover` outlasted the return of the true disks](recovers-doubt-outlasts-the-true-disks.md)
 - [A replaced primary confirmed in two ways through another peer](replaced-primary-confirms-through-another-peer.md)
+- [Scans ignore a slot map that a standby gave out](scans-ignore-a-standbys-slot-map.md)

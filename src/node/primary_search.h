@@ -3,7 +3,9 @@
 #include <set>
 
 #include "cluster/members/cluster.h"
+#include "cluster/members/map_reads.h"
 #include "cluster/members/slot_map.h"
+#include "core/runtime/promise.h"
 
 namespace harbor {
 
@@ -29,6 +31,9 @@ class PrimarySearch {
  private:
   Task<std::optional<PrimaryMap>> Answer(FindPrimary request);
   Task<std::optional<PrimaryMap>> Search(FindPrimary request);
+  Task<bool> PassOn(ReportMapReads report);
+  template <class Request>
+  void AskNeighbours(Request request, Gather<typename Request::Reply>& answers);
   // Each with its cluster's name.
   std::set<std::pair<Address, std::string>> ChooseAddresses(const Peer& source) const;
 

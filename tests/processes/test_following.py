@@ -116,3 +116,33 @@ def test_dbsize_never_leaves_out_a_log_that_goes_to_the_other_site(init_site, tm
         with pytest.raises(ReplyError, match="not the primary's"):
             wait_until(lambda: connection.call("DBSIZE") == 0, interval=0)
         switched.result()
+
+
+def test_a_scan_is_judged_by_the_slot_map_that_the_standby_gave(init_site, tmp_path):
+    sites = Sites(init_site, tmp_path)
+    sites.await_roles(sites.east, sites.dr)
+    *staying, leaving = sites.east.processes("node")
+
+    def call(node, *command):
+        with Connection(node["client"], tls=sites.tls) as connection:
+            connection.call("AUTH", "secret")
+            try:
+                return connection.call(*command)
+            except ReplyError as error:
+                return str(error)
+
+    def owners_in_the_standbys_map():
+        ranges = call(sites.dr.processes("node")[0], "CLUSTER", "SLOTS")
+        return 0 if isinstance(ranges, str) else len({owner[1] for _, _, owner in ranges})
+
+    def scan():
+        return call(staying[0], "SCAN", 0)
+
+    sites.east.kill(leaving["name"])
+    wait_until(lambda: owners_in_the_standbys_map() == 3, "a map without that node")
+    sites.east.start(leaving)
+    wait_until(lambda: len({log["owner"] for log in sites.east.status()["logs"]} - {None}) == 4,
+               "its return")
+    wait_until(lambda: "your slot map lacks" in scan(), "the outdated map to fail scans")
+    wait_until(lambda: owners_in_the_standbys_map() == 4, "the whole map")
+    wait_until(lambda: scan() == [b"0", []], "the whole map to pass")

@@ -147,8 +147,13 @@ void ReplyMap(Client& client, Args args, Reply& reply) {
     kRender(primary ? *primary : SlotMapOf(node.view(), self),
             {primary ? std::nullopt : std::optional(self), node.options.tls}, fresh);
   }
-  if (primary == nullptr && kRender != RenderInfo) node.map_readers.NoteRead(client.Sender());
   reply.Encoded(encoded);
+  if (kRender == RenderInfo) return;
+  if (primary != nullptr) {
+    node.map_read_relay.NoteRead(client.Sender(), *primary);
+  } else {
+    node.map_readers.NoteRead(client.Sender());
+  }
 }
 
 template <Render kRender>

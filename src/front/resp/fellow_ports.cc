@@ -54,6 +54,13 @@ Task<LastVisits> VisitsAt(const Node& node, ReadVisits request) {
   co_return node.map_readers.VisitsOf(request.sender);
 }
 
+Task<Empty> NoteReads(MapReaders& readers, NoteMapReads request) {
+  for (auto& [sender, owners] : request.reads) {
+    readers.NoteRead(sender, std::move(owners));
+  }
+  co_return {};
+}
+
 Task<Empty> ExpectAll(ExpectedWrites& expected, ExpectWrites request) {
   expected.Expect(request.writes);
   co_return {};
@@ -84,6 +91,10 @@ void ConnectFellowPorts(Node& node, Cluster& cluster, RpcServer& server) {
   server.Handle<ReadVisits>(std::bind_front(VisitsAt, std::cref(node)));
   node.map_readers.Connect([&cluster](NodeId to, uint64_t sender) {
     return cluster.Call(to, ReadVisits{sender}, kCall);
+  });
+  server.Handle<NoteMapReads>(std::bind_front(NoteReads, std::ref(node.map_readers)));
+  node.map_read_relay.Connect([&cluster](const ReportMapReads& report) {
+    return cluster.Call(cluster.self(), report, kCall);
   });
   server.Handle<ExpectWrites>(std::bind_front(ExpectAll, std::ref(node.expected_writes)));
   node.expected_writes.Connect([&cluster](NodeId to, const std::vector<uint64_t>& writes) {

@@ -32,6 +32,11 @@ void MapReaders::NoteRead(uint64_t sender) {
   reader.read_at = Now();
 }
 
+void MapReaders::NoteRead(uint64_t sender, std::set<NodeId> owners) {
+  NoteRead(sender);
+  ReaderOf(sender).owners = std::make_shared<const std::set<NodeId>>(std::move(owners));
+}
+
 LastVisits MapReaders::VisitsOf(uint64_t sender) const {
   LastVisits visits;
   visits.span_ms = (Now() - started_) / 1ms;

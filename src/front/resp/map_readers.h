@@ -35,6 +35,8 @@ class MapReaders {
   // A log has left this node.
   void NoteMove() { last_move_ = Now(); }
   void NoteRead(uint64_t sender);
+  // Of a map that another site handed out.
+  void NoteRead(uint64_t sender, std::set<NodeId> owners);
   LastVisits VisitsOf(uint64_t sender) const;
   // For a `SCAN 0`. Unless it `knows_past`, this node cannot tell which scans it had before its
   // start.

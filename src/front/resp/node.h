@@ -3,6 +3,7 @@
 #include "front/resp/authenticator.h"
 #include "front/resp/counters.h"
 #include "front/resp/expected_writes.h"
+#include "front/resp/map_read_relay.h"
 #include "front/resp/map_readers.h"
 #include "front/resp/options.h"
 #include "front/resp/peer_rounds.h"
@@ -109,6 +110,7 @@ class Node {
   ExpectedWrites expected_writes;
   BegunScans begun_scans{router};
   MapReaders map_readers{router};
+  MapReadRelay map_read_relay;
   ScanCopies scan_copies{router, begun_scans};
   WatchCopies watch_copies{router, jobs->lost_watches};
   WatchRelay watch_relay{router, jobs->lost_watches};
