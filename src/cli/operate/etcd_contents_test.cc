@@ -74,6 +74,21 @@ TEST_F(EtcdContents, AreCheckedThoughThePointersFitNoOneReply) {
   EXPECT_EQ(loop_.Run(store_.ReadEachMember(PointerKey(LogId{1}))).at(0).records.size(), 1);
 }
 
+// As those of logs that serve only reads may be.
+TEST_F(EtcdContents, AreReplacedThoughThePointersFitNoOneRequest) {
+  const Settings settings{.version = 1, .id = ClusterId{1}, .logs = 16, .generation = 1};
+  const std::vector<Bytes> pointers(settings.logs, Bytes(768 * kKiB, 'p'));
+  loop_.Run(ReplaceContents(store_, empty_, settings, {}, pointers));
+  EXPECT_EQ(loop_.Run(ReadView(store_)).settings.generation, 1);
+  MetaStore::Transaction read;
+  for (uint32_t log = 0; log < settings.logs; ++log) {
+    read.get.push_back(PointerKey(LogId{log}));
+  }
+  for (const MetaStore::Record& pointer : loop_.Run(store_.Commit(read)).got) {
+    EXPECT_TRUE(pointer.value == pointers.back());
+  }
+}
+
 TEST_F(EtcdContents, AreNotReplacedIfAPointerMovesMeanwhile) {
   Interposed meta(store_);
   meta.after_first = {.put = {{PointerKey(LogId{0}), "a former owner's"}}};

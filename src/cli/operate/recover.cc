@@ -23,7 +23,9 @@ namespace {
 constexpr ClusterId kAnyCluster{};
 constexpr int kMostAttempts = 5;
 constexpr size_t kLogsAtOnce = 16;
-constexpr size_t kPointersAtOnce = 1024;  // Each has at most 2 KiB.
+constexpr size_t kPointersAtOnce = 1024;
+// Most have under 2 KiB, but one with its log's last entries may have 2 MiB.
+constexpr size_t kPointerBytesAtOnce = 2 * kMiB;
 constexpr size_t kMostDeputies = 3;
 
 // The nodes that finish the work if this command is killed. See node/recovery_deputy.h.
@@ -500,15 +502,18 @@ Task<> ReplaceContents(MetaStore& meta, const View& before, Settings settings,
   const std::vector<LogId> of_branches = settings.branches.Logs(settings.logs);
   logs.resize(pointers.size() - of_branches.size());
   std::ranges::copy(of_branches, std::back_inserter(logs));
-  for (size_t i = 0; i < logs.size(); ++i) {
+  for (size_t i = 0, bytes = 0; i < logs.size(); ++i) {
     // Pointers beyond what one transaction holds go ahead, and count only if the last one finds
     // them untouched. No owner can use them sooner, since the nodes refuse all earlier epochs.
-    if (last.put.size() == kPointersAtOnce) {
+    const bool is_too_large = bytes > 0 && bytes + pointers[i].size() > kPointerBytesAtOnce;
+    if (last.put.size() == kPointersAtOnce || is_too_large) {
+      bytes = 0;
       const MetaStore::Revision revision = co_await CommitOrFail(meta, {{unchanged}, last.put});
       for (const auto& [key, pointer] : std::exchange(last.put, {})) {
         last.expect.emplace_back(key, revision);
       }
     }
+    bytes += pointers[i].size();
     last.put.emplace_back(PointerKey(logs[i]), std::move(pointers[i]));
   }
 
