@@ -12,6 +12,9 @@
  *   RUNS_FIRST     the members are asked for their runs before etcd is asked for the owner
  *   LATE_BASELINE  a proof vouches for the runs that are known at its end
  *   ANY_BASELINE   a failed proof does too
+ *   ANY_SIBLING    with SIBLINGS, an answer from either of the two clears their machine
+ *
+ * With SIBLINGS, nodes 1 and 2 share a machine, and count as one wherever blocks are counted.
  *
  * Assumed: a node that has a block of the heir's says so, or is silent; etcd knows all nodes; and putting back a single
  * member undoes no commit.
@@ -34,6 +37,17 @@ byte now_in[MEMBERS], known[MEMBERS], baseline[MEMBERS], before[MEMBERS];
 bool fenced[NODES];
 bool etcd_names_heir, restored, heir_wrote;
 
+#ifdef SIBLINGS
+#define Blocks(count, first, second) ((count) - ((first) && (second)))
+#else
+#define Blocks(count, first, second) (count)
+#endif
+#ifdef ANY_SIBLING
+#define UnheardBlocks (NODES - heard - (siblings_heard < 2))
+#else
+#define UnheardBlocks Blocks(NODES - heard, siblings_heard == 0, true)
+#endif
+
 active proctype Heir() {
   byte node = 1, reached;
   etcd_names_heir = true;
@@ -43,7 +57,7 @@ active proctype Heir() {
   :: node == NODES -> break
   od;
   /* The pointer moves only while etcd has the claim. A restore after that stops nothing. */
-  reached >= WIDTH && NODES - reached < QUORUM && etcd_names_heir;
+  Blocks(reached, fenced[1], fenced[2]) >= WIDTH && NODES - reached < QUORUM && etcd_names_heir;
   heir_wrote = true
 }
 
@@ -67,9 +81,9 @@ active proctype Etcd() {
 
 /* Counts the owner too. A fenced holder that answers ends the owner. */
 inline AskHolders() {
-  heard = 1; i = 1;
+  heard = 1; siblings_heard = 0; i = 1;
   do
-  :: atomic { i < NODES && !fenced[i] -> heard++; i++ }
+  :: atomic { i < NODES && !fenced[i] -> heard++; siblings_heard = siblings_heard + (i < 3); i++ }
   :: atomic { i < NODES -> i++ }
   :: i == NODES -> break
   od
@@ -85,7 +99,7 @@ inline AskForRuns() {
 }
 
 active proctype Owner() {
-  byte reads, heard, same, i;
+  byte reads, heard, siblings_heard, same, i;
   bool is_stale, proved, no_stale_read;
   do
   :: reads == READS -> break
@@ -108,9 +122,9 @@ active proctype Owner() {
 #elif defined(ONE_FELLOW)
         proved = heard > 1
 #elif defined(ONE_MEMBER)
-        proved = NODES - heard < WIDTH || same > 0
+        proved = UnheardBlocks < WIDTH || same > 0
 #else
-        proved = NODES - heard < WIDTH || same > MEMBERS / 2
+        proved = UnheardBlocks < WIDTH || same > MEMBERS / 2
 #endif
      fi;
      atomic {
@@ -126,7 +140,7 @@ active proctype Owner() {
 #endif
        :: else
        fi;
-       heard = 0; same = 0; proved = false; is_stale = false
+       heard = 0; siblings_heard = 0; same = 0; proved = false; is_stale = false
      }
   od
 }

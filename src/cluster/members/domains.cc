@@ -40,6 +40,21 @@ size_t MostBlocksOn(const std::vector<Member>& nodes, Code code) {
   return blocks;
 }
 
+bool MayHoldAStripe(const View& view, const std::set<NodeId>& nodes) {
+  const Code code = view.settings.code;
+  std::map<std::string_view, MachineCount> domains;
+  size_t blocks = 0;
+  const auto adds_a_block = [&](const Member& node) {
+    MachineCount& machines = domains[node.domain];
+    return machines.Add(node) && machines.count() <= std::max<size_t>(code.m, 1);
+  };
+  for (const NodeId node : nodes) {
+    const Member* member = view.Find(node);
+    if ((member == nullptr || adds_a_block(*member)) && ++blocks == code.width()) return true;
+  }
+  return false;
+}
+
 void RequireSameMachine(const Member& known, const Member& node) {
   if (known.machine == node.machine) return;
   const auto text = [](const Member& one) {

@@ -41,6 +41,8 @@ class MachineCount {
 
 // How many blocks of one stripe these nodes may have between them. A node may be given twice.
 size_t MostBlocksOn(const std::vector<Member>& nodes, Code code);
+// Whether that is all of its blocks. A node that the view lacks counts by itself.
+bool MayHoldAStripe(const View& view, const std::set<NodeId>& nodes);
 
 // Throws kRefused if `node` names another machine than its earlier record does.
 void RequireSameMachine(const Member& known, const Member& node);

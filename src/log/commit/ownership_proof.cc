@@ -1,5 +1,6 @@
 #include "log/commit/ownership_proof.h"
 
+#include "cluster/members/domains.h"
 #include "storage/blocks/messages.h"
 
 namespace harbor {
@@ -54,7 +55,7 @@ Task<> OwnershipProof::Round() {
   }
   // The holders come first, so that etcd has any mark that they had made by then.
   std::set<NodeId> unheard = co_await HearHolders();
-  const bool rules_out_an_heir = unheard.size() < context_.cluster.settings().code.width();
+  const bool rules_out_an_heir = !MayHoldAStripe(context_.cluster.view(), unheard);
   co_await context_.claim.Confirm();
   // The runs come last, so that they show a restore from before etcd's answer.
   if (rules_out_an_heir || co_await context_.cluster.etcd_runs().MostAreStill(proved_under_)) {
@@ -68,6 +69,11 @@ Task<> OwnershipProof::Round() {
 Task<std::set<NodeId>> OwnershipProof::HearHolders() {
   const Extent extent = writer_ != nullptr ? writer_->open() : directory_.extents().back();
   Cluster& cluster = context_.cluster;
+  std::set<NodeId> unheard;
+  for (const auto& [id, member] : cluster.view().members) {
+    if (id != cluster.self() && member.duty != Duty::kEvicted) unheard.insert(unheard.end(), id);
+  }
+  std::set<NodeId> silent = unheard;  // Whatever answers are still to come.
   Gather<Empty> answers;
   for (const Holder& holder : extent.holders) {
     const Member* member = cluster.view().Find(holder.node);
@@ -75,50 +81,54 @@ Task<std::set<NodeId>> OwnershipProof::HearHolders() {
     // One that has restarted has forgotten its fence, but checked etcd before it joined.
     const VouchForOwner request{context_.claim.log(), context_.claim.epoch(), member->incarnation};
     answers.Add(Raw(holder.node), cluster.Call(holder.node, request, {Priority::kCommit}));
+    silent.erase(holder.node);
   }
-  std::set<NodeId> unheard;
-  for (const auto& [id, member] : cluster.view().members) {
-    if (id != cluster.self() && member.duty != Duty::kEvicted) unheard.insert(unheard.end(), id);
-  }
-  const size_t width = cluster.settings().code.width();
   const Instant late = Now() + context_.options.slow_holder;
   // A late holder is awaited only while it can decide the matter.
   const auto is_awaited = [&] {
-    return unheard.size() >= width && unheard.size() < width + answers.pending();
+    return MayHoldAStripe(cluster.view(), unheard) && !MayHoldAStripe(cluster.view(), silent);
   };
   while (auto answer = co_await answers.Next(is_awaited() ? kNever : late)) {
     if (answer->result.Is(Fault::kFenced)) *answer->result;
-    if (answer->result.ok() || answer->result.Is(Fault::kIo)) {
-      unheard.erase(static_cast<NodeId>(answer->tag));
-    }
+    const auto node = static_cast<NodeId>(answer->tag);
+    if (answer->result.ok() || answer->result.Is(Fault::kIo)) unheard.erase(node);
+    if (unheard.contains(node)) silent.insert(node);
   }
   co_return unheard;
 }
 
 // No heir fences the other nodes, so they are asked for its blocks. This comes after etcd's answer,
 // since an heir that etcd has forgotten can no longer move its directory from node to node. Yields
-// whether those that may have such blocks are fewer than a stripe needs.
+// whether those that may have such blocks are too few for a stripe.
 Task<bool> OwnershipProof::HearOthers(std::set<NodeId> unheard) {
   Cluster& cluster = context_.cluster;
-  const size_t width = cluster.settings().code.width();
-  size_t possible = unheard.size();
-  const auto is_down = [&](NodeId node) {
-    const Member* member = cluster.view().Find(node);
-    return member == nullptr || !member->Alive();
-  };
-  if (std::erase_if(unheard, is_down) >= width) co_return false;
+  const View& view = cluster.view();
+  std::set<NodeId> suspect = unheard;  // Whatever answers are still to come.
+  std::erase_if(suspect, [&view](NodeId node) {
+    const Member* member = view.Find(node);
+    return member != nullptr && member->Alive();
+  });
+  if (MayHoldAStripe(view, suspect)) co_return false;
   Gather<CopyList> lists;
   for (const NodeId node : unheard) {
-    lists.Add(0, cluster.Call(node, ListCopies{context_.claim.log()}));
+    if (suspect.contains(node)) continue;
+    lists.Add(Raw(node), cluster.Call(node, ListCopies{context_.claim.log()}));
   }
   const auto is_later = [&](const StoredCopy& copy) {
     return copy.id.epoch > context_.claim.epoch();
   };
-  while (possible >= width && possible < width + lists.pending()) {
+  while (MayHoldAStripe(view, unheard)) {
     auto list = co_await lists.Next();
-    if (list->result.ok() && std::ranges::none_of(list->result->copies, is_later)) --possible;
+    if (!list) co_return false;
+    const auto node = static_cast<NodeId>(list->tag);
+    if (list->result.ok() && std::ranges::none_of(list->result->copies, is_later)) {
+      unheard.erase(node);
+    } else {
+      suspect.insert(node);
+      if (MayHoldAStripe(view, suspect)) co_return false;
+    }
   }
-  co_return possible < width;
+  co_return true;
 }
 
 }  // namespace harbor

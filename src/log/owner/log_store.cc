@@ -1,5 +1,6 @@
 #include "log/owner/log_store.h"
 
+#include "cluster/members/domains.h"
 #include "core/runtime/ticks.h"
 #include "log/takeover/recovered_streams.h"
 #include "log/takeover/witnesses.h"
@@ -12,9 +13,13 @@ constexpr Duration kNewNodeInterval = 500ms;
 constexpr Duration kRestAfter = 2s;
 constexpr Duration kLookInterval = 250ms;
 
+// Those that drain count too, since the extents that they hold still take writes.
 bool HasTooFewNodes(const View& view) {
-  const auto is_alive = [](const auto& entry) { return entry.second.Alive(); };
-  return std::cmp_less(std::ranges::count_if(view.members, is_alive), view.settings.code.width());
+  std::set<NodeId> alive;
+  for (const auto& [id, member] : view.members) {
+    if (member.Alive()) alive.insert(alive.end(), id);
+  }
+  return !MayHoldAStripe(view, alive);
 }
 
 }  // namespace

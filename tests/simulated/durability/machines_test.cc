@@ -67,6 +67,61 @@ TEST_F(Machines, AnHeirAfterAPowerCutDoesWithoutMOfThem) {
   scenario_->Finish();
 }
 
+// Eight nodes are left, but on two machines.
+class TwoOfFourMachinesOff : public Machines {
+ protected:
+  TwoOfFourMachinesOff() {
+    Start(SiteOfMachines({1, 2}, 4));
+    scenario_->Write();
+    scenario_->RunFor(15s);
+    const std::vector<Node*> holders = scenario_->Holders(*site_);
+    owner_ = &scenario_->Owner(*site_);
+    fourth_ = holders.at(3);
+    last_ = scenario_->Write(3);
+    CutPower(site_->NodesBeside(*holders.at(1)));
+    CutPower(site_->NodesBeside(*holders.at(2)));
+    scenario_->RunFor(20s);
+  }
+
+  Result<EntryPage> ReadLast() {
+    const ReadLogEntries request{.log = kLog, .from = last_, .sure_only = true};
+    return scenario_->Attempt(site_->CallOwner(kLog, request));
+  }
+
+  Node* owner_ = nullptr;
+  Node* fourth_ = nullptr;  // The other holder that is left.
+  Position last_ = 0;
+};
+
+TEST_F(TwoOfFourMachinesOff, ALogRestsAndSoIsReadAfterItsOwnersMachineRestarts) {
+  EXPECT_TRUE(UnpackMeta<Pointer>(site_->etcd().Get(PointerKey(kLog)).value).ends);
+  for (Node* node : site_->NodesBeside(*owner_)) {
+    site_->Boot(*node);
+  }
+  scenario_->RunFor(20s);
+  EXPECT_TRUE(ReadLast().ok()) << scenario_->Describe();
+  scenario_->Finish();
+}
+
+TEST_F(TwoOfFourMachinesOff, ALogIsReadAfterEtcdRestarts) {
+  for (size_t member = 0; member < sim::Etcd::kMembers; ++member) {
+    site_->etcd().Restart(member);
+  }
+  const auto served = owner_->Find(kLog);
+  const auto confirm = [&] {
+    return scenario_->Attempt(owner_->machine.Call(served->ConfirmLast()));
+  };
+  EXPECT_TRUE(confirm().ok());
+
+  // Three machines could have taken an heir's writes.
+  CutPower({fourth_});
+  scenario_->RunFor(5s);
+  site_->etcd().Restart(0);
+  site_->etcd().Restart(1);
+  EXPECT_FALSE(confirm().ok());
+  scenario_->Finish();
+}
+
 TEST_F(Machines, RecoverDoesWithoutMOfThemButNoMore) {
   Start(SiteOfMachines({3, 2}, 7));
   scenario_->RunFor(15s);
