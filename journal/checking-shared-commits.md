@@ -17,7 +17,7 @@ And about 90 directed tests failed with streams on, while others passed only bec
 
 ## Planted bugs
 
-Each was planted alone, and met the new directed tests and up to 600 seeds. The six that seeds catch are in `testkit/plant_bugs.py`.
+Each was planted alone, and met the new directed tests and up to 600 seeds. All are in `testkit/plant_bugs.py`. Seeds [now catch](#a-story-for-the-four-that-seeds-missed) the last four too.
 
 | Bug | First seed | Directed tests |
 | --- | ---: | --- |
@@ -37,6 +37,24 @@ The first four fell to the new check, which follows each promised entry through 
 Three directed tests had been written for exactly the bugs that they missed, and passed with them.
 The heir's own next grant closed the old one within milliseconds. A delayed receipt came after the owner had stopped waiting. A stranded owner soon noticed that it lacked nodes, and never tried to open its grant.
 And a late batch of one entry was always covered by the heir's first write. The tests now hold those windows open.
+
+## A story for the four that seeds missed
+
+Each of the four needs several faults in one order, and independent strikes seldom draw that. Two also need a loss beyond tolerance, and an operator who accepts it for the stream alone. No seed had that operator.
+More kinds of strike would have changed every seed's story. So one seed in nine now tells a second story, `StreamStory`, after its first.
+It is closer to a directed test than the others are, and its author knew the bugs. The plan, the steps, their order and their timing are drawn, and the usual checks judge it.
+
+| Bug | The fault that seeds lacked | A seed that fails |
+| --- | --- | ---: |
+| An owner opens its grant without a proof | A stream gets a new lander in the same process, and a late reminder reaches the deposed owner. | 49 |
+| An heir collects batches of any grant | A burst of writes meets the heir's first collection, while streams commit slowly. Then the heir and the landers restart. | 103 |
+| An heir ignores that a stream lost data | Every copy of a stream's open extent is lost, and the operator accepts that. | 13 |
+| An heir ignores that nobody vouched | A stream's holders go back in time, in a site so large that the log has other holders. | 202 |
+
+The story also catches an heir that does not close the grant at seed 49. The edits for the four had not been kept, so they were written again from their descriptions.
+
+We first restarted the landers, and 80 stories missed the first bug. An owner that hears no views calls only the processes that it knows, so it never reached the new ones.
+Without a planted bug, 1,500 of these stories passed.
 
 ## What it found
 

@@ -333,6 +333,15 @@ Every test passed at least once, but no whole run was green. Both `test_a_crowd_
 | `K=1 M=1 APPENDS=1 SPARE` | 1,475,124 | holds |
 | `K=1 M=1 APPENDS=2 RECOVERERS=1 SPARE` | 3,849,422 | holds |
 
+## The runs at 31852918
+
+A model ran 10,000 seeds from 1,000,001, at idle priority on a busy machine. Five failed, and none showed a loss or a wrong answer.
+
+- **1003894 and 1007429: `rejoin` never ends.** Before finalizing, a second reseed is refused while the copy from before the first is kept. The refusal names the way on, which the simulated operator did not take. It does now, and both pass.
+  In the first, the refusal came after the site had stopped taking entries, since its seed ended between two checks.
+- **1003497, 1004083 and 1008386: out of real time.** Each passes alone. They have 40 to 80 logs, whose watermarks and trims the story awaits one by one.
+  A seed's limit of 120 s now counts CPU time, so waiting for a core fails none. The last took 260 s of CPU on that machine, and would still exceed it.
+
 ## The runs at 76f82c4
 
 A model ran seeds 10,001 to 15,000, which nobody had tried on that build. Two failed.

@@ -8,6 +8,6 @@
 
 **Fix** The first owner with a ceiling of 3 does, or else the first such node. The same node ends the pause of a killed switchover, which had the same flaw.
 
-**Test** None in the project, whose programs of the level below had the task. The tester's script uses the real 0.4.0.
+**Test** `MixedSite.DropsTheCopyFromBeforeAReseed...`, which fails if only owners may be in charge. The tester's script uses the real 0.4.0.
 
 **Cost** None.

@@ -8,9 +8,9 @@
 
 **Fix** It also records a peer's denial, in the same flag. The dates then neither bound the gap nor settle it.
 
-An attacking model then set a peer's clocks just one second off, and the flag began hundreds of terms. A denial now ends only 100 ms inside the tolerance. No test of the project shows that.
+An attacking model then set a peer's clocks just one second off, and the flag began hundreds of terms. A denial now ends only 100 ms inside the tolerance. `Gap.ADenialAtTheEdgeOfTheTolerance...` fails without that margin.
 It also cut the power just after a failover, when the heir had cleared the flag. A denial now stands until the owner has heard a peer. `Gap.IsNotSettledByADateThatThePeerDeniedToAnEarlierOwner` failed before.
 
-**Test** `Gap.IsNotBoundedByADateThatThePromotedPeerDeniedBeforeIt`, which failed before.
+**Test** `Gap.IsNotBoundedByADateThatThePromotedPeerDeniedBeforeIt`, which failed before. `Gap.IsNotBoundedByADateThatOneOfTwoPeersDenied` fails if only the last peer that was heard counts.
 
 **Cost** If the sites' clocks differ by over a second and both lose power, all older keys with deadlines give errors until `settle-outage --outage`.
