@@ -42,7 +42,7 @@ std::function<void()> BackUp(Scenario& scenario, Site& site) {
 
 // It opens without those entries, and ends its grant when it next changes its settings.
 void ExcuseWhatDrPromised(Scenario& scenario) {
-  scenario.monitor().ExcuseWatermarks(true);
+  scenario.monitor().AllowGoingBack(scenario.dr());
   scenario.monitor().grants(scenario.dr()).PromiseAtMost(kLog, 0);
 }
 

@@ -16,7 +16,6 @@ TEST(BriefPromotion, DoesNotMakeAFilteredCopyPassForAWholeOne) {
   user.SetFarApart();
   Site& far = scenario.site("far");
   AwaitMirrored(scenario, scenario.primary());
-  scenario.monitor().ExcuseWatermarks(true);
   // So that it can write no entry.
   far.engines_fail = true;
   scenario.Write(3);

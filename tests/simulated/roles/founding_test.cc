@@ -14,7 +14,7 @@ class RebuiltPrimary : public testing::Test {
   void Rebuild(Topology topology, const std::string& silent) {
     scenario_.emplace(MakePlan(topology));
     scenario_->AwaitWatermark(scenario_->Write(10), silent);
-    scenario_->monitor().ExcuseWatermarks(true);
+    scenario_->monitor().AllowGoingBack(primary());
     scenario_->world().fabric().Cut("primary", silent);
     Empty(primary());
     if (silent != "dr") Empty(scenario_->dr());
@@ -63,7 +63,6 @@ TEST_F(RebuiltPrimary, DoesNotTakeOnePeersWordForAll) {
 TEST_F(RebuiltPrimary, DoesNotTakeAnEmptiedNodesWordForItsCluster) {
   scenario_.emplace(MakePlan(Topology::kPair));
   scenario_->AwaitWatermark(scenario_->Write(10), "dr");
-  scenario_->monitor().ExcuseWatermarks(true);
   Site& dr = scenario_->dr();
   for (Node& node : dr.nodes()) {
     node.machine.LosePower();

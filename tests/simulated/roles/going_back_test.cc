@@ -22,7 +22,6 @@ TEST(Rejoin, ExportsTrimmedWritesAsRowsHoweverOftenItIsKilled) {
     AwaitMirrored(scenario, old);
     scenario.world().fabric().Cut("primary", "dr");
     scenario.Write(20);
-    scenario.monitor().ExcuseWatermarks(true);
     ASSERT_TRUE(scenario.Attempt(user.RemovePeer(old, "dr")).ok());
     AwaitTrimmed(scenario, old);
     scenario.Write(5);

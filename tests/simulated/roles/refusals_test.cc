@@ -16,7 +16,6 @@ class DrillCopy : public testing::Test {
   DrillCopy() {
     user_.SetFarApart();
     AwaitMirrored(scenario_, scenario_.primary());
-    scenario_.monitor().ExcuseWatermarks(true);
     user_.Complete("peer remove", [&] { return user_.RemovePeer(dr_, "far"); });
   }
 
@@ -89,7 +88,6 @@ TEST(Rejoin, ThatNeedsAReseedLeavesBothClustersAsTheyWere) {
   Scenario scenario;
   Operator user(scenario);
   scenario.AwaitWatermark(scenario.Write());
-  scenario.monitor().ExcuseWatermarks(true);
   user.Complete("peer remove", [&] { return user.RemovePeer(scenario.primary(), "dr"); });
   const Position held = scenario.Write(20);
   scenario.Await("a trim", [&] {

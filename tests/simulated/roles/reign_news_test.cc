@@ -49,7 +49,6 @@ class ReignNewsTest : public testing::Test {
 TEST_F(ReignNewsTest, APrimaryWithNoPeersYields) {
   Begin(Topology::kPair);
   fabric().Cut("primary", "dr");
-  scenario_->monitor().ExcuseWatermarks(true);
   user_->Complete("peer remove", [&] { return user_->RemovePeer(site("primary"), "dr"); });
   Promote("dr");
   ExpectToYield("primary");
@@ -129,7 +128,6 @@ class RemovedStandby : public ReignNewsTest {
  protected:
   RemovedStandby() {
     Begin(Topology::kFanOut);
-    scenario_->monitor().ExcuseWatermarks(true);
     user_->Complete("peer remove", [&] { return user_->RemovePeer(site("primary"), "far"); });
   }
 
@@ -158,7 +156,6 @@ TEST_F(RemovedStandby, IsNotPromotedBesideTheClusterThatDeposedItsSource) {
 TEST_F(ReignNewsTest, ARebuiltPrimaryIsKnownByAPeerThatHasHadAnotherSourceSince) {
   Begin(Topology::kFanOut);
   Site& rebuilt = site("primary");
-  scenario_->monitor().ExcuseWatermarks(true);
   for (Node& node : rebuilt.nodes()) {
     node.machine.LosePower();
     node.machine.drive().Wipe();

@@ -19,7 +19,6 @@ TEST(UnknownFork, RejoinExportsOnlyWhatThePrimaryLacks) {
   scenario.world().fabric().Cut("primary", "dr");
   scenario.Write(3);
   user.Complete("promote", [&] { return user.Promote(dr, false); });
-  scenario.monitor().ExcuseWatermarks(true);
   user.Complete("peer remove", [&] { return user.RemovePeer(dr, "primary"); });
   for (int handoffs = 0; handoffs < 270; ++handoffs) {
     dr.Boot(scenario.Owner(dr));
