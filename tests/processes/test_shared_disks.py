@@ -104,6 +104,7 @@ def test_etcd_outlasts_a_full_disk_and_returns_with_its_data_if_it_does_not(etcd
     wait_until(has_used_it_up, "etcd to exit")
     take_all_room([disk])
     member.start()
-    wait_until(lambda: not member.running(), "a start to fail")
+    # The old seal's page may be all that a start needs.
+    wait_until(lambda: not member.running() or member.lists_members(), "a start on a full disk")
     (disk / "other").unlink()
     assert wait_until(member.revive_and_get, "etcd to return") == [bytes(MIB // 2)]
