@@ -38,7 +38,7 @@ On full disks, an engine whose flush has taken a second applies the rest of its 
 **Cost** A full disk takes two more system calls for each write, and a third to cut the file. The file is three quarters of the reserve, where it was five eighths. An engine that cannot flush may pass its share of memory by its backlog and one ration of deletes.
 
 **Wrong guesses** The first version made the file on a nearly full disk too. A model showed that three nodes which shared a disk then took each other's room, and refused all values. `Ballast.IsNotMadeOnADiskThatIsNearlyFull` tests that.
-It also left only an eighth of a reserve beside the file, so clients' writes alone could end an etcd on that disk. Spending the file first, and leaving a whole reserve, was not enough: etcd still ended in four runs of four. So a node now gives the file up once it has spent an eighth while others leave the free room alone. A disk that Harbor has filled by itself has no file, as before. If another program fills etcd's disk, etcd can still exit.
+It also left only an eighth of a reserve beside the file, so clients' writes alone could end an etcd on that disk. Spending the file first, and leaving a whole reserve, was not enough: etcd still ended in four runs of four. So a node was made to give the file up when it seemed to fill the disk by itself. That [was wrong too](slow-filler-gets-the-whole-reserve.md), and etcd now has [room of its own](etcd-exits-on-a-full-disk.md).
 
 **Left** A merge must write before it frees, so with no room at all nothing can be freed. That still happens if `storage.disk_limit` is lowered to what is stored, or if a node has no file when another program takes the room. Letting merges pass the limit would break the limit's own promise, and the operator can raise it again.
 A program that retries many times a second can also take room between the cut and the write, or just after a removal. One that tried every 10 ms left the disks full in two runs of three. Only an allocator of Harbor's own, inside one large file, would close that gap.

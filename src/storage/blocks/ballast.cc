@@ -42,7 +42,7 @@ class Ballast::BorrowingFile final : public File {
 
   void Write(uint64_t offset, BytesView bytes) override {
     // Some file systems report a lack of room only at the sync, which cannot be repeated.
-    if (ballast_->may_run_short_ && ballast_->held_ > 0) {
+    if (ballast_->may_run_short_ && ballast_->wanted_ > 0) {
       ballast_->LendIfShort(Beyond(InBlocks(offset + bytes.size()), InBlocks(file_->Size())));
     }
     ballast_->WithRoom(bytes.size(), [&] { file_->Write(offset, bytes); });
@@ -74,8 +74,10 @@ void Ballast::Remove(const std::string& path) {
   const uint64_t free = disk_->FreeBytes();
   WithRoom(0, [&] { disk_->Remove(path); });
   const std::lock_guard lock(mutex_);
-  free_before_ = free;
-  freed_ += bytes;
+  const uint64_t repaid = std::min(owed_, bytes);
+  owed_ -= repaid;
+  free_before_ = free + repaid;
+  freed_ += bytes - repaid;
 }
 
 uint64_t Ballast::FreeBytes() {
@@ -89,10 +91,8 @@ void Ballast::LendIfShort(uint64_t bytes) {
   const uint64_t free = disk_->FreeBytes();
   if (free >= margin_ + bytes) return;
   const std::lock_guard lock(mutex_);
-  // If it is being spent while nothing takes the free room, Harbor itself is filling the disk.
-  const bool is_needless = free > margin_ / 4 && held_ < wanted_ / 8 * 7;
-  if (is_needless) wanted_ = 0;
-  Resize(is_needless ? 0 : Beyond(held_, bytes));
+  owed_ += std::min(Beyond(bytes, held_), free);
+  Resize(Beyond(held_, bytes));
 }
 
 void Ballast::WithRoom(uint64_t bytes, const std::function<void()>& change) {
@@ -122,6 +122,7 @@ void Ballast::TakeBack() try {
   const uint64_t before = held_;
   const uint64_t lacking = Beyond(wanted_, before);
   const uint64_t free = disk_->FreeBytes();
+  owed_ = std::min(owed_, Beyond(margin_, free));
   freed_ = std::min(freed_, lacking);
   const uint64_t own = std::min(freed_, Beyond(free, free_before_));
   Resize(before + std::min(lacking, std::max(own, Beyond(free, margin_))));

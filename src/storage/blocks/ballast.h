@@ -16,7 +16,8 @@ namespace harbor {
 // Invariant: its room is free only while it changes hands. Near a full disk each of the node's
 // writes cuts off just what it needs, and what the node removes goes back to the file. The one
 // exception is a sixth of it, for etcd and the node's small files, once the device has no room.
-// A node that fills the disk by itself gives the file up, until two reserves are free again.
+// What the node takes of the free room once the file is spent, it gives back first: other nodes
+// may share that room.
 class Ballast final : public Disk, public std::enable_shared_from_this<Ballast> {
  public:
   explicit Ballast(std::shared_ptr<Disk> disk) : disk_(std::move(disk)) {}
@@ -53,10 +54,11 @@ class Ballast final : public Disk, public std::enable_shared_from_this<Ballast> 
   void Resize(uint64_t bytes);
 
   const std::shared_ptr<Disk> disk_;
-  std::mutex mutex_;  // For changes of the next three.
+  std::mutex mutex_;  // For changes of the next four.
   std::atomic<uint64_t> held_ = 0;
   uint64_t freed_ = 0;        // By the node, and not yet taken back.
   uint64_t free_before_ = 0;  // It last freed some. That room is not its own to take.
+  uint64_t owed_ = 0;         // To the free room.
   std::atomic<uint64_t> wanted_ = 0;
   // What the node leaves free while it has the file, since etcd and other nodes may need that.
   std::atomic<uint64_t> margin_ = 0;

@@ -21,6 +21,9 @@ class BallastTest : public testing::Test {
   bool AddTable(uint64_t serial, size_t bytes, Priority priority) {
     return rig_.Append(TableId(serial), 0, Bytes(bytes, 't'), priority).ok();
   }
+  void Remove(std::vector<CopyId> ids) {
+    EXPECT_TRUE(rig_.Ask(DeleteCopies{ids.front().epoch, std::move(ids)}).ok());
+  }
   void RunFor(Duration time) { rig_.world.Run(Pause(time)); }
   uint64_t DeviceFree() const { return drive_.capacity - drive_.UsedBytes(); }
 
@@ -112,6 +115,33 @@ TEST_F(BallastTest, IsSpentBeforeTheNodeTakesRoomThatEtcdMayNeed) {
     RunFor(100ms);
     ASSERT_GT(DeviceFree(), kMiB / 4 * 3);
   }
+}
+
+TEST_F(BallastTest, OutlastsASlowProgramWhileMergesComeAndGo) {
+  drive_.capacity = drive_.UsedBytes() + kMiB;
+  for (uint64_t serial = 10; serial < 110; ++serial) {
+    ASSERT_TRUE(AddTable(serial, kMiB / 16, Priority::kCompaction));
+    ASSERT_TRUE(AddTable(serial + 1000, kMiB / 16, Priority::kCompaction));
+    ASSERT_TRUE(AddTable(serial + 2000, kMiB / 16, Priority::kCompaction));
+    drive_.capacity -= std::min(DeviceFree(), 16 * kKiB);
+    RunFor(500ms);
+    Remove({TableId(serial), TableId(serial + 1000), TableId(serial + 2000)});
+  }
+  drive_.capacity = drive_.UsedBytes();
+  RunFor(2s);
+  EXPECT_TRUE(AddTable(5, kMiB / 4, Priority::kCompaction));
+}
+
+// Nodes that share the disk count on that room, and could not use it in this one's file.
+TEST_F(BallastTest, IsRefilledOnlyAfterTheFreeRoomThatAMergeTook) {
+  for (uint64_t serial = 10; drive_.Files().at("reserve") > 0; ++serial) {
+    ASSERT_TRUE(AddTable(serial, 32 * kKiB, Priority::kFlush));
+    RunFor(100ms);
+  }
+  const uint64_t free = DeviceFree();
+  ASSERT_TRUE(AddTable(5, kMiB / 4, Priority::kCompaction));
+  Remove({TableId(5)});
+  EXPECT_GE(DeviceFree(), free - 8 * kKiB);
 }
 
 TEST_F(BallastTest, IsFoundAgainAfterARestartOnAFullDisk) {
