@@ -1,12 +1,18 @@
-# On one saturated disk, overload lags by seconds and can shun nodes (open)
+# Overload on one saturated disk shunned nodes
 
-**Found by** `bench/targets.py overload --seconds 10` on d1650380, with 60 nodes on one virtual disk.
+**Found by** `bench/targets.py overload --seconds 10` on d1650380, with 60 nodes on one virtual disk. A model traced it in the simulator.
 
 **Showed** Two runs did 68 and 98% of the peak, and lagged 6.0 and 3.6 s before the clients' backlog was done. In the second, three nodes were shunned for their disk and one log moved. No outcome was unknown.
-With the data in memory, the same build did 101% and lagged 0.6 s.
+In the simulator, all disks took the same 0.1 to 1 s for a sync, in four bursts of 4 s. In four shapes of five, 10 to 24 nodes were shunned.
 
-**Cause** Syncs took 0.5 to 1 s at p99, and a write waits for about four of them in turn before its watermark moves. The shunning was not traced, nor in which of the run's four loads it happened.
+**Cause** A node added a sample of its disk only for periods in which it had timed something, and an idle node probes only every 2 s. So the samples of two nodes covered different times.
+An idle fellow that had yet to notice a burst seemed quick. And an idle node still had the last burst among its samples, when busy fellows had forgotten it.
 
-**Fix** None yet. See [twice the peak](../twice-the-peak.md).
+**Fix** Every period adds a sample, which may say that nothing was timed. A fellow counts only if it has timed its disk in four of the last eight periods, and it starts to probe when a node that doubts its own disk asks.
+None of the five shapes then shunned a node. The benchmark was not run again, so it may have had other causes too.
 
-**Test** None. It is a matter of speed on a real disk that 60 nodes saturate, and the tests time nothing. `bench/targets.py overload` shows it.
+**Cost** Among idle fellows, a slow disk is shunned about a second later. Each of them syncs four small probes a second while it is asked. The question has a new field, which 0.4.0 ignores.
+
+**Left** The lag is a matter of speed. Syncs took 0.5 to 1 s at p99, and a write waits for about four of them in turn. With the data in memory, the same build did 101% and lagged 0.6 s. See [twice the peak](../twice-the-peak.md).
+
+**Test** `OneSaturatedDisk.ShunsNoNode`, which failed before, and `SlowDisk.IsMarkedThoughItsFellowsAreIdle`.

@@ -75,7 +75,10 @@ HealthWatch::HealthWatch(Cluster& cluster, RpcServer& server, Pulse& pulse,
       serves_(std::move(serves)),
       options_(options),
       speed_(cluster, server, surroundings.measure_speed) {
-  server.Handle<GetDelays>([this](GetDelays) { return Ready(Report()); });
+  server.Handle<GetDelays>([this](GetDelays question) {
+    if (question.doubts_disk) disk_compared_until_ = Now() + kIdleProbeGap;
+    return Ready(Report());
+  });
   server.Handle<Precedent>([this](Precedent precedent) {
     precedents_.Receive(precedent, Now());
     return Ready(Empty{});
@@ -112,9 +115,8 @@ Task<> HealthWatch::TakeSamples() {
     // Answers wait for this node's loop too, and the latest may have come in the period before.
     const Duration own = std::max(loop.late, std::exchange(late_before, loop.late));
     delays_.Add(Symptom::kNetwork, std::max(detector_.lateness() - own, Duration{}));
-    if (const std::optional<Duration> wait = TakeDiskWait()) {
-      delays_.Add(Symptom::kDisk, std::max(*wait - loop.late, Duration{}));
-    }
+    const std::optional<Duration> wait = TakeDiskWait();
+    delays_.Add(Symptom::kDisk, wait ? std::max(*wait - loop.late, Duration{}) : Samples::kNone);
     precedents_.Review(Now());
     TellHeirs();
     sampled_.Notify();
@@ -162,7 +164,8 @@ std::optional<Duration> HealthWatch::TakeDiskWait() {
   std::optional<Duration> wait = std::max(of_commits, std::exchange(probed_, std::nullopt));
   if (probing_since_) wait = std::max(wait, std::optional(Now() - *probing_since_));
   if (wait) disk_sampled_ = Now();
-  const bool doubted = Self().warming || (!Self().slow && wait >= FloorOf(Symptom::kDisk));
+  const bool doubted = Self().warming || Now() < disk_compared_until_ ||
+                       (!Self().slow && wait >= FloorOf(Symptom::kDisk));
   if (!of_commits && !probing_since_ && (doubted || Now() >= disk_sampled_ + kIdleProbeGap)) {
     scope_.Spawn(ProbeIdleDisk());
   }
@@ -205,11 +208,11 @@ std::vector<NodeId> HealthWatch::PickFellows() {
   return fellows_;
 }
 
-Task<HealthWatch::Fellows> HealthWatch::AskFellows() {
+Task<HealthWatch::Fellows> HealthWatch::AskFellows(GetDelays question) {
   const Instant start = asked_at_ = Now();
   Gather<Delays> answers;
   for (const NodeId fellow : PickFellows()) {
-    answers.Add(answers.pending(), cluster_.Call(fellow, GetDelays{}, kAskOptions));
+    answers.Add(answers.pending(), cluster_.Call(fellow, question, kAskOptions));
   }
   Fellows fellows{.delays = std::vector<FellowDelays>(answers.pending())};
   Instant give_up = kNever;
@@ -225,11 +228,13 @@ Task<HealthWatch::Fellows> HealthWatch::AskFellows() {
 Task<std::optional<Symptom>> HealthWatch::Find(Test test) {
   // As it is now, since what the fellows tell is no newer.
   const Delays own = delays_;
+  GetDelays question;
+  if (test(Symptom::kDisk, FloorOf(Symptom::kDisk), own, {})) question.doubts_disk = true;
   std::optional<Fellows> fellows;
   for (const Symptom symptom : kSymptoms) {
     const Duration floor = FloorOf(symptom);
     if (!test(symptom, floor, own, {}) || precedents_.Excuses(symptom, Now())) continue;
-    if (!fellows) fellows = co_await AskFellows();
+    if (!fellows) fellows = co_await AskFellows(question);
     // The few nodes that this one pings may be the slow ones.
     if (symptom == Symptom::kNetwork && fellows->round_trip < floor) continue;
     if (!fellows->delays.empty() && test(symptom, floor, own, fellows->delays)) co_return symptom;

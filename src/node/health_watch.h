@@ -10,7 +10,9 @@ namespace harbor {
 struct GetDelays {
   static constexpr std::string_view kMethod = "node.delays";
   using Reply = Delays;
-  HARBOR_FIELDS();
+
+  Added<bool> doubts_disk;  // The caller's own. So an idle fellow times its disk for a while.
+  HARBOR_FIELDS(doubts_disk);
 };
 
 // Yields the bytes.
@@ -62,7 +64,7 @@ class HealthWatch {
   Task<> ProbeIdleDisk();
 
   std::vector<NodeId> PickFellows();
-  Task<Fellows> AskFellows();
+  Task<Fellows> AskFellows(GetDelays question);
   Task<std::optional<Symptom>> Find(Test test);
   Task<> AwaitSlowness();
   Task<> AwaitLowSpeed();
@@ -92,6 +94,7 @@ class HealthWatch {
   bool may_be_slowed_ = false;  // In the last period.
   Signal sampled_;
   Instant disk_sampled_{};
+  Instant disk_compared_until_{};  // With a fellow's.
   std::optional<Instant> probing_since_;
   std::optional<Duration> probed_;  // Until it is taken as a sample.
   Mutex rehearsing_;

@@ -32,6 +32,12 @@ constexpr Rule kFarSlower{8, 4, 2, 5};
 constexpr Rule kFitfullySlower{kSamples, 10, 5, 3};
 constexpr Rule kStillSlower{20, 3, 3, 2};
 
+// An idle disk only seems quick.
+bool HasTimedItsDisk(const Delays& delays) {
+  constexpr size_t kPeriods = 4;
+  return delays.Reached(Symptom::kDisk, kPeriods, kFarSlower.latest) != Samples::kNone;
+}
+
 // Whether a disk has been this late for the first time in the latest periods.
 bool HasTurnedNoisy(const Delays& delays, Duration late, size_t latest) {
   return delays.Reached(Symptom::kDisk, 1, latest) >= late &&
@@ -77,6 +83,7 @@ bool Meets(const Rule& rule, Symptom symptom, Duration floor, const Delays& own,
   const size_t better = std::ranges::count_if(fellows, [&](const FellowDelays& fellow) {
     // While most nodes are opening logs, as at a start, a move only adds one more opening.
     if (!fellow || fellow->opens_logs) return false;
+    if (symptom == Symptom::kDisk && !HasTimedItsDisk(*fellow)) return false;
     const Duration fault = delay - DueToWork(rule, symptom, own, *fellow);
     const Duration bar = fault / rule.factor;
     // When noise sets in on all disks, their quiet past says nothing.

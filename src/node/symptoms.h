@@ -10,6 +10,9 @@ namespace harbor {
 
 // A time for each of the latest periods.
 struct Samples {
+  // For a period in which nothing was timed. It keeps all nodes' samples in step.
+  static constexpr Duration kNone = -1us;
+
   std::vector<int64_t> newest_first_us;
 
   void Add(Duration time);

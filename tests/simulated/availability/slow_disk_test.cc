@@ -152,6 +152,47 @@ TEST(SlowDisk, IsNoneWhenAllAre) {
   site.Finish();
 }
 
+struct Crowd {
+  Code code;
+  size_t nodes;
+  uint32_t logs;
+};
+
+class OneSaturatedDisk : public testing::TestWithParam<Crowd> {};
+INSTANTIATE_TEST_SUITE_P(Crowds, OneSaturatedDisk,
+                         testing::Values(Crowd{{1, 2}, 20, 2}, Crowd{{1, 2}, 20, 20},
+                                         Crowd{{10, 4}, 40, 4}));
+
+// All nodes share it, so it is slow for all at the same times.
+TEST_P(OneSaturatedDisk, ShunsNoNode) {
+  const auto& [code, nodes, logs] = GetParam();
+  Busy site(code, nodes, logs);
+  std::set<size_t> marked;
+  for (int burst = 0; burst < 4; ++burst) {
+    for (int step = 0; step < 170; ++step) {
+      const Duration time =
+          step < 40 ? 100ms * site.rng().OneOf({1, 1, 2, 2, 3, 5, 10}) : sim::Drive::kSyncTime;
+      site.SetAllDisks([time] { return time; });
+      site.RunFor(100ms);
+      marked.merge(site.Marked());
+    }
+  }
+  EXPECT_EQ(marked, std::set<size_t>{});
+  site.Finish();
+}
+
+TEST(SlowDisk, IsMarkedThoughItsFellowsAreIdle) {
+  Busy site({1, 2}, 20, 1);
+  size_t holder = 0;
+  while (site.AppendsTo(holder, StreamKind::kLog) == 0) {
+    ++holder;
+  }
+  site.drive(holder).sync_time = kSlowSync;
+  site.RunFor(4s);
+  EXPECT_EQ(site.Marked(), std::set{holder});
+  site.Finish();
+}
+
 // Every 100 ms each disk draws a new speed, with a long tail.
 Duration DrawSyncTime(sim::Rng& rng, Duration usual) {
   return usual * rng.OneOf({1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 2, 2, 2, 2, 4, 4, 8, 16});
