@@ -10,4 +10,8 @@
 
 **Test** `ManyLogs.MoveOnlyOnceThoughNodesDieTogetherAndEtcdIsSlow`, which failed before.
 
+**A later lead** On real processes, a tester still saw one log's epoch rise twice after two kills that were 30 or 60 ms apart. A death is noticed sooner than that, so the second node claims its share of the first one's logs before it dies.
+With 12 nodes and 120 logs, exactly one log of the first node did so in 4 of 5 rounds with a gap of 60 ms. None did in 5 rounds with no gap. That claim itself was not seen, since its node logs nothing until the log opens.
+Two more rounds are left out, in which logs of live nodes were being handed on too.
+
 **Cost** Such a log is claimed one round trip to etcd later.

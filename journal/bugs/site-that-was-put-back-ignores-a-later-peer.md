@@ -13,6 +13,6 @@ A peer that was removed holds a prefix of the log, terms of another reign, or en
 
 **Left** The primary cannot wait for a peer that it does not know. It serves the old state until the standby calls, which takes up to about 6 s. A standby that only receives, runs 0.4.0, or is no longer trusted since the certificates went back too, is not heard.
 
-**Test** `LaterPeer.StopsAPrimaryThatWasPutBack`, which failed before, and `LaterPeer.StopsNoPrimaryThatHasRemovedIt`.
+**Test** `LaterPeer.StopsAPrimaryThatWasPutBack`, which failed before, and `LaterPeer.StopsNoPrimaryThatHasRemovedIt`. On real processes, `test_a_primary_that_is_put_back_is_stopped_by_a_peer_that_was_added_later` failed before too.
 
 **Cost** One more call every 5 s for each log of a standby that is ahead of its source, or has forked from it.

@@ -57,6 +57,31 @@ def test_a_primary_serves_what_is_left_only_once_the_loss_is_accepted(start_pair
     assert pair.client("primary").call("SET", "after", "1") == "OK"
 
 
+def test_a_primary_that_is_put_back_is_stopped_by_a_peer_that_was_added_later(start_pair):
+    pair = start_pair(logs=1)
+    pair.client("primary").call("SET", "old", "paid")
+    pair.wait_mirrored()
+    pair.run("primary", "peer", "remove", "dr")
+    names = pair.names("primary", kind=None)
+    folders = [Path(pair.process(name)["data_dir"]) for name in names]
+    pair.kill(*names)
+    for folder in folders:
+        shutil.copytree(folder, f"{folder}.backup")
+    pair.start(*names)
+    wait_until(lambda: pair.status("primary").get("logs", [{}])[0].get("open"), "the log")
+    pair.run("primary", "peer", "add", "dr", "--peer-config", pair.config("dr"))
+    wait_until(lambda: pair.client("primary").call("SET", "new", "paid") == "OK")
+    pair.wait_mirrored()
+
+    pair.kill(*names)
+    for folder in folders:
+        shutil.rmtree(folder)
+        shutil.move(f"{folder}.backup", folder)
+        (folder / "member/seal").unlink(missing_ok=True)  # As if the whole disk went back.
+    pair.start(*names)
+    wait_until(lambda: "cluster dr knows of others" in str(pair.status("primary")), "the doubt")
+
+
 def test_one_run_gives_up_a_stream_and_what_its_logs_had_there(start_pair):
     pair = start_pair(logs=4)
     values = {f"key{i}": b"paid" for i in range(100)}
