@@ -10,7 +10,8 @@
 
 An attacking model then set a peer's clocks just one second off, and the flag began hundreds of terms. A denial now ends only 100 ms inside the tolerance. `Gap.ADenialAtTheEdgeOfTheTolerance...` fails without that margin.
 It also cut the power just after a failover, when the heir had cleared the flag. A denial now stands until the owner has heard a peer. `Gap.IsNotSettledByADateThatThePeerDeniedToAnEarlierOwner` failed before.
+A third model had one peer deny the date and another agree. The denial ended once the second was heard alone, after a failover or 10 s of the first's silence. The owner now keeps each peer's last date, and a denial ends only when every peer that is not paused has agreed. `Gap.IsNotSettledByADateThatASilentPeerHadDeniedThoughAnotherAgrees` failed before.
 
 **Test** `Gap.IsNotBoundedByADateThatThePromotedPeerDeniedBeforeIt`, which failed before. `Gap.IsNotBoundedByADateThatOneOfTwoPeersDenied` fails if only the last peer that was heard counts.
 
-**Cost** If the sites' clocks differ by over a second and both lose power, all older keys with deadlines give errors until `settle-outage --outage`.
+**Cost** If the sites' clocks differ by over a second and both lose power, all older keys with deadlines give errors until `settle-outage --outage` with `--force`. A denial also lasts while any peer is silent that has not agreed since, until that is paused or removed.

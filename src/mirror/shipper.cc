@@ -131,7 +131,7 @@ Task<> Shipper::Converse(Locate locate) {
 
   const Position shared = SharedPosition(sink, held);
   if (!IsKnownPeer()) co_return co_await RecordPeer();
-  if (sink.time && sink.takes_entries) sender_.clocks().HearSink(*sink.time, asked_at);
+  if (sink.time && sink.takes_entries) sender_.clocks().HearSink(peer_.name, *sink.time, asked_at);
   const bool needs_seed = shared + 1 < FirstShippable(sink) || (sink.wants_rows && held > 0);
   seeding_ = sink.seed.copying || (sink.last == 0 && needs_seed) || shared < sink.seed.ready_at;
   ready_at_ = sink.seed.ready_at;

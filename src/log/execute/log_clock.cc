@@ -161,9 +161,9 @@ LogClock::Timing LogClock::Wanted() const {
   // A peer that is promoted would end a gap by its own date. Each change begins a term, so a denial
   // outlasts the noise.
   const int64_t margin_ms = term.gaps.date_is_denied ? kDateNoiseMs : 0;
-  // An heir has not heard the peer yet.
-  const bool stands = term.gaps.date_is_denied && timing.gaps.spell == term.gaps.spell &&
-                      !directory_.state().settings.peers.empty() && !site().Peer();
+  // A term does not say who denied it, and that peer may be silent.
+  const bool stands =
+      term.gaps.date_is_denied && timing.gaps.spell == term.gaps.spell && !DoAllPeersAgree();
   timing.gaps.date_is_denied = stands || IsDateDenied() || APeerDeniesDate(site(), margin_ms);
   return timing;
 }
@@ -248,6 +248,19 @@ Task<> LogClock::Align() {
 bool LogClock::IsDateDenied() const {
   const SiteTime own = site().Read();
   return !ClocksAgree(own.machines_ms, own.civil_ms);
+}
+
+void LogClock::HearDateOf(const std::string& peer, const SiteTime& time) {
+  peers_over_steady_ms_[peer] = time.machines_ms - site().Steady();
+}
+
+// One that is paused counts only if no other has been heard.
+bool LogClock::DoAllPeersAgree() const {
+  return std::ranges::all_of(directory_.state().settings.peers, [this](const Peer& peer) {
+    if (peer.paused) return site().Peer().has_value();
+    const auto heard = peers_over_steady_ms_.find(peer.name);
+    return heard != peers_over_steady_ms_.end() && ClocksAgree(heard->second, site().DateLeadMs());
+  });
 }
 
 int64_t LogClock::DateBehindMs() const {

@@ -47,6 +47,8 @@ class LogClock {
   // The leads that are valid here, to be told to peers. That of the present spell comes last.
   std::vector<Lead> KnownLeads() const;
   void NoteSourcesSpell(SpellId spell) { sources_spell_ = spell; }
+  // Notes a peer's times as of now.
+  void HearDateOf(const std::string& peer, const SiteTime& time);
   // As Leads::Hear, over this cluster's steady time.
   void Hear(Lead least, std::optional<int64_t> slack_ms);
   // Takes an operator's word for the open gaps: their total, or else the dates. Throws kRefused.
@@ -88,6 +90,7 @@ class LogClock {
   WallMs TimeByDate() const;
   WallMs LikelyNow() const;
   bool IsDateDenied() const;
+  bool DoAllPeersAgree() const;
   int64_t DateBehindMs() const;
   Instant EndSeenAt() const;
   Timing Wanted() const;
@@ -100,6 +103,7 @@ class LogClock {
   LogEntries& entries_;
   Leads leads_;
   std::optional<SpellId> sources_spell_;
+  std::map<std::string, int64_t> peers_over_steady_ms_;  // Their machines' dates, when last heard.
   DriftMeter drift_;
   std::optional<Future<>> storing_;
   std::optional<Gaps> settled_;  // As an operator left them.

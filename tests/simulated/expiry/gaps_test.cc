@@ -202,6 +202,26 @@ TEST(Gap, IsNotSettledByADateThatThePeerDeniedToAnEarlierOwner) {
   EXPECT_TRUE(clocks.SettleOutage(site).Is(Fault::kRefused));
 }
 
+TEST(Gap, IsNotSettledByADateThatASilentPeerHadDeniedThoughAnotherAgrees) {
+  for (const bool fails_over : {false, true}) {
+    Clocks clocks(TwoLogs(Topology::kFanOut));
+    Site& site = clocks.primary();
+    const auto is_denied = [&] {
+      return StateOf(clocks, site).history.terms.back().gaps.date_is_denied;
+    };
+    clocks.Skew(clocks.dr(), 1h);
+    clocks.RunFor(10s);
+    clocks.world().fabric().Cut("primary", "dr");
+    if (fails_over) clocks.Restart(site, /*new_boot=*/false);
+    clocks.RunFor(20s);
+    EXPECT_TRUE(is_denied()) << fails_over;
+
+    clocks.Skew(clocks.dr(), 0s);
+    clocks.world().fabric().Heal();
+    clocks.Await("the denial's end", [&] { return !is_denied(); });
+  }
+}
+
 TEST(Gap, IsNotBoundedByADateThatTheMachinesDeniedBeforeIt) {
   Clocks clocks(TwoLogs(Topology::kAlone));
   Site& site = clocks.primary();
