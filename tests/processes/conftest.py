@@ -1,6 +1,8 @@
+from dataclasses import replace
+
 import pytest
 
-from harness import HARBOR, Pair, PortRange, Site
+from harness import HARBOR, Pair, PortRange, Site, harbor
 from harness.imports import SMALL_SITE, Target
 from harness.sources import Servers
 
@@ -62,6 +64,14 @@ def init_site(tmp_path):
     yield init
     for site in sites:
         site.close()
+
+
+@pytest.fixture
+def unfinalized(monkeypatch):
+    """Sites that are made after this stay below the newest level, as before `upgrade finalize`."""
+    below = replace(harbor, path=HARBOR.with_name("harbor_below"))
+    assert below.path.exists()
+    monkeypatch.setattr("harness.site.harbor", below)
 
 
 @pytest.fixture

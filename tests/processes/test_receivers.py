@@ -3,6 +3,7 @@
 import pytest
 
 from harness import wait_until
+from harness.waiting import mark
 
 
 @pytest.fixture
@@ -48,6 +49,42 @@ def test_a_promoted_filtered_peer_can_rejoin(sites):
     assert audit.client().pipeline(reads) == [None, b"30", b"40", None]
 
 
+def test_a_receiver_that_rejoins_keeps_no_log_for_the_primary(sites):
+    east, audit = sites
+    trust(east, audit, "--receive-only")
+    east.run("peer", "add", "audit")
+    promote_and_meet(east, audit)
+    assert "east" in audit.status()["peers"]
+    audit.run("rejoin", "--from", "east", "--export", audit.dir / "drill.jsonl")
+    assert not audit.status()["peers"]
+    east.client().call("SET", "pay:2", "20")
+    east.wait_mirrored("audit")
+
+
+def test_an_export_from_before_its_promotion_names_the_filter(sites, tmp_path):
+    east, audit = sites
+    east.run("peer", "add", "audit", "--prefix", "pay:")
+    east.wait_mirrored("audit")
+    then = mark()
+    east.client().call("SET", "pay:2", "20")
+    promote_and_meet(east, audit)
+    assert "filtered copy" in audit.run("export", "--rdb", tmp_path / "a.rdb", "--at", then).stdout
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="only the receiver knows that it has given its reign up")
+def test_a_receivers_backup_goes_on_at_the_primary_after_a_drill(sites, tmp_path):
+    east, audit = sites
+    trust(east, audit, "--receive-only")
+    east.run("peer", "add", "audit")
+    promote_and_meet(east, audit)
+    audit.run("backup", "run", "--to", tmp_path / "backup")
+    audit.run("rejoin", "--from", "east", "--export", audit.dir / "drill.jsonl")
+    done = east.run("backup", "run", "--to", tmp_path / "backup", expect=None)
+    if "from after a promotion that this copy lacks" in done.stderr:
+        pytest.fail(done.stderr)
+
+
 def test_a_receivers_backup_goes_on_after_its_rejoin(sites, init_site, tmp_path):
     east, audit = sites
     east.run("peer", "add", "audit", "--prefix", "pay:")
@@ -61,6 +98,20 @@ def test_a_receivers_backup_goes_on_after_its_rejoin(sites, init_site, tmp_path)
     new = init_site("new", "--role", "standby", "--code", "3x", "--nodes", 3, "--logs", 1)
     new.start_all().run("backup", "restore", "--from", tmp_path / "backup")
     assert new.client().call("GET", "pay:1") == b"20"
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="a site stores what it has renounced only from level 3 on")
+def test_a_receivers_backup_goes_on_after_a_rejoin_before_finalizing(unfinalized, sites, tmp_path):
+    east, audit = sites
+    east.run("peer", "add", "audit", "--prefix", "pay:")
+    promote_and_meet(east, audit)
+    audit.run("backup", "run", "--to", tmp_path / "backup")
+    audit.run("rejoin", "--from", "east", "--export", audit.dir / "drill.jsonl")
+    east.wait_mirrored("audit")
+    done = audit.run("backup", "run", "--to", tmp_path / "backup", expect=None)
+    if "from after a promotion that this copy lacks" in done.stderr:
+        pytest.fail(done.stderr)
 
 
 @pytest.mark.parametrize("verb", ["rejoin", "peer add"])

@@ -271,7 +271,11 @@ Task<Rejoined> Rejoin(Site& site, Site& primary, Export& out, bool reseed, bool 
   }
   co_await CheckStillLeads(primary, leader, forked);
   co_await DropEntriesAfter(change, std::move(kept));
-  co_await change.Commit(role_events::Rejoin{}, [&theirs](Settings& settings) {
+  co_await change.Commit(role_events::Rejoin{}, [&](Settings& settings) {
+    // Its promotion added the primary, which takes nothing from it. Its logs would be kept for
+    // ever.
+    const auto is_primary = [&leader](const Peer& peer) { return peer.name == leader.name; };
+    if (only_receives) std::erase_if(settings.peers, is_primary);
     const Peer* entry = theirs.front().settings.FindPeer(settings.name);
     if (entry != nullptr) settings.kept = entry->filter;
   });

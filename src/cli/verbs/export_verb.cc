@@ -62,7 +62,7 @@ class ExportVerb : public Verb {
       moment.date_ms = admin.Run(WriteOldCopy(admin.site(), file));
     } else {
       moment = admin.Run(ChooseMoment(admin.site(), time));
-      held = admin.Run(HeldFilter(admin.site()));
+      held = admin.Run(FilterAt(admin.site(), moment));
       admin.Run(Write(admin.site(), moment, file));
     }
     file.Finish();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cli/operate/past_moment.h"
 #include "cli/operate/site.h"
 
 namespace harbor {
@@ -7,8 +8,8 @@ namespace harbor {
 // Prints nothing for a copy of all keys.
 void SayIfFiltered(const Filter& filter);
 
-// Of a standby's copy.
-Task<Filter> HeldFilter(Site& site);
+// Of the copy as it was then, even if it has been promoted since.
+Task<Filter> FilterAt(Site& site, PastMoment moment);
 // Of the copy from which the cluster was promoted.
 Task<Filter> FilterBeforePromotion(Site& site);
 
