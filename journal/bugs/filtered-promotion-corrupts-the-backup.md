@@ -11,7 +11,7 @@
 Nothing in such a backup tells a filtered entry from a heartbeat, so a whole standby's chain can have the very same bytes. A restore is therefore refused wherever a chain got a promotion from the promoted cluster itself, unless something shows that cluster whole.
 That is its having given the chain's base, a round from it that is dated before the promotion, an agent's mark in the index, or the operator's `--unfiltered`. An agent stores its mark before the entries, so a kill leaves no doubt.
 
-Two corners remain, both of 0.4.0's runs. One was killed while it caught up from the filtered copy, before any log had reached the promotion. The other caught up in several rounds, with a clock so slow that those are dated before the promotion.
+Two corners remain, both of 0.4.0's runs. One was killed while it caught up from the filtered copy, before any log had reached the promotion. The other caught up in several rounds, with a clock so slow that those are dated before the promotion. The two `OpenBug.AChainThatWentOnFromAFilteredCopy*` tests show them.
 
 **Test** `CoveredWrites.NoChainGoesOnFromAFilteredCopyThatIsPromoted` and the three `CoveredWrites.AChainThat...` tests.
 

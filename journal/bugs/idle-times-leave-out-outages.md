@@ -8,8 +8,8 @@
 
 **Fix** `stamps.h` does that, and counts the gaps after the stored time as `TTL` does. `XCLAIM IDLE` and `RESTORE` can name a moment inside a gap, which no time stands for. From level 3, such a stamp holds a count of gaps too.
 
-**Test** `CallTest.AnIdleTimeCountsAMeasuredOutage`, `test_idle_times_count_an_outage_and_may_begin_inside_it`, `Stamps.*` and `TimeModel.*`.
+**Test** `IdleTime.CountsAMeasuredOutage`, `test_idle_times_count_an_outage_and_may_begin_inside_it`, `Stamps.*` and `TimeModel.*`.
 
-**Cost** Outages count only from `upgrade finalize` on, and only the last 32. A delivery that was dated back across an outage before that then seems older by the outage.
+**Cost** Outages count only from `upgrade finalize` on, and only the last 32. A delivery that was dated back across an outage before that then seems older by the outage. `OpenBugOfIdleTimes.*` shows the first limit.
 
 **Wrong guess** At first gaps counted below level 3 too, and a moment inside one was stored as its end. An attacking model showed that `XCLAIM IDLE 300000` then read back as 388 ms, where 0.4.0 is right.

@@ -19,3 +19,5 @@ A later tester loaded two files in turn into one server. The second took the fir
 **Test** `test_import_notes.py`, which has notes that 0.4.0 wrote, and `test_import_failovers.py`.
 
 **Cost** Notes grow with every key that the import has met, and each new scan looks at the deleted ones again. Each batch of new keys costs a sync. A second source that shares a key with the first needs its own `--notes`.
+
+**Left** An import that is given a new folder cannot tell its earlier keys from the cluster's own, and leaves deleted ones behind. `test_an_import_with_new_notes_leaves_no_deleted_key_behind` is expected to fail.

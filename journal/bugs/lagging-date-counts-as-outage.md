@@ -10,4 +10,4 @@
 
 **Test** `TimeToLive.IsNotCutByADateThatLaggedBeforeASettledOutage`.
 
-**Left** A term from before `upgrade finalize` does not tell its lag. Taking 100 ms off for all of those would change `PEXPIRETIME` of every key that an earlier release stored.
+**Left** A term from before `upgrade finalize` does not tell its lag. Taking 100 ms off for all of those would change `PEXPIRETIME` of every key that an earlier release stored. `OpenBug.ADateThatLaggedBeforeFinalizingCutsATimeToLive` shows the cut.

@@ -8,7 +8,7 @@
 
 **Fix** After an accepted loss, a log takes a new goal from the primary's next probe, until it has met one beyond the loss. A probe's goal is now the log's present end, and not its end when the shipper started.
 
-**Attacked** A model accepted the loss while the primary was cut off, so that no probe came. Such a log now needs `--force` too, if the primary awaited another peer. A lone standby does not: its operator has just agreed to lose those entries, and has no better site. Before `upgrade finalize` no goal is stored, and nothing is refused.
+**Attacked** A model accepted the loss while the primary was cut off, so that no probe came. Such a log now needs `--force` too, if the primary awaited another peer. A lone standby does not: its operator has just agreed to lose those entries, and has no better site. Before `upgrade finalize` no goal is stored, and nothing is refused. `OpenBugOfConfirmation.*` shows that.
 
 **Test** `Confirmation.AStandbyThatIsGettingLostEntriesAgainNeedsForce` and `ConfirmationByTwo.*`.
 

@@ -10,4 +10,4 @@
 
 **Test** `DatedDeadline.FollowsSmallStepsThatAddUpToALargeOne`.
 
-**Left** The sum is believed after 30 s, like any large step, and not while a peer contradicts it. A node that restarts meanwhile has the settings' date, which is up to a second from its fellows'.
+**Left** The sum is believed after 30 s, like any large step, and not while a peer contradicts it. A node that restarts meanwhile has the settings' date, which is up to a second from its fellows'. `OpenBug.ANodeThatRestartsSoonAfterSeveralSmallStepsHasAnEarlyDate` shows that.

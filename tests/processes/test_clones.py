@@ -24,9 +24,7 @@ def addresses_told_last(site):
     return [f"--address={node['link']}" for node in (nodes[first:] + nodes[:first])[-6:]]
 
 
-@pytest.mark.parametrize("size", [3, 12])
-def test_a_standbys_nodes_at_other_addresses_get_nothing_until_they_are_named(
-        init_site, ports, size):
+def start_peers(init_site, size):
     east, west = (
         init_site(name, "--role", role, "--code", "3x", "--nodes", nodes, "--logs", 1).start_all()
         for name, role, nodes in (("east", "primary", 3), ("west", "standby", size)))
@@ -34,9 +32,10 @@ def test_a_standbys_nodes_at_other_addresses_get_nothing_until_they_are_named(
     east.run("certs", "trust", "west", west.dir / "west-tls/ca.crt")
     west.run("certs", "trust", "east", east.dir / "east-tls/ca.crt")
     east.run("peer", "add", "west", *addresses_told_last(west))
-    wait_until(lambda: any("recorded the nodes of peer west" in log.read_text()
-                           for log in east.dir.glob("east-*.log")))
+    return east, west
 
+
+def move_nodes(west, ports):
     text = west.config.read_text()
     for number, node in enumerate(west.processes("node")):
         west.kill(node["name"])
@@ -47,9 +46,29 @@ def test_a_standbys_nodes_at_other_addresses_get_nothing_until_they_are_named(
         west.start(node)
     west.wait_serving()
 
+
+@pytest.mark.parametrize("size", [3, 12])
+def test_a_standbys_nodes_at_other_addresses_get_nothing_until_they_are_named(
+        init_site, ports, size):
+    east, west = start_peers(init_site, size)
+    wait_until(lambda: any("recorded the nodes of peer west" in log.read_text()
+                           for log in east.dir.glob("east-*.log")))
+    move_nodes(west, ports)
     client = east.client()
     client.call("SET", "payment", "made")
     for _ in range(4):
         assert client.call("HARBOR.WAIT", "payment", 2000) == 0
     east.run("peer", "add", "west")
     wait_until(lambda: client.call("HARBOR.WAIT", "payment", 2000) == 1)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="a peer's nodes are recorded only from level 3 on")
+def test_they_get_nothing_before_finalizing_either(unfinalized, init_site, ports):
+    east, west = start_peers(init_site, 3)
+    east.wait_mirrored("west")
+    move_nodes(west, ports)
+    client = east.client()
+    client.call("SET", "payment", "made")
+    if any(client.call("HARBOR.WAIT", "payment", 2000) == 1 for _ in range(60)):
+        pytest.fail("the nodes at other addresses have confirmed a write")

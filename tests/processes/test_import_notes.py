@@ -146,6 +146,19 @@ def test_an_unfinished_import_does_not_go_on_without_its_notes(target, servers, 
     target.run(source)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="only the lost notes tell its keys from the cluster's own")
+def test_an_import_with_new_notes_leaves_no_deleted_key_behind(target, servers, tmp_path):
+    source = servers.start("redis")
+    call(source, "MSET", *VOUCHERS)
+    abandon_import(target, source)
+    call(source, "DEL", "spent")
+    shutil.rmtree(target.site.dir / "target-imports")
+    target.run(source, "--notes", tmp_path / "new")
+    if target.client.call("EXISTS", "spent"):
+        pytest.fail("the deleted key is still there")
+
+
 @pytest.mark.parametrize("first", [Target.run, abandon_import])
 def test_a_second_source_at_one_address_is_not_taken_for_the_first(target, servers, tmp_path,
                                                                    first):

@@ -1,5 +1,7 @@
 #include "front/resp/command.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "testkit/fakes/session_fixture.h"
 
 namespace harbor::resp {
@@ -24,18 +26,35 @@ TEST_F(CallTest, ARejectionTakesBackHalfOfAReply) {
   EXPECT_EQ(text, "+earlier\r\n");
 }
 
-TEST_F(CallTest, AnIdleTimeCountsAMeasuredOutage) {
-  Connect().Ask("XADD b 1 f v;XGROUP CREATE b g 0;XREADGROUP GROUP g ann STREAMS b >");
-  LogTime time(WallNow() + 10);
-  time.gaps.Add({.at_ms = WallNow(), .length_ms = 60'000}, SpellId{1});
-  Bytes text;
-  Reply reply(text, Protocol::kResp2);
-  const auto reading = Reading::Create(router.store(0).rows, time);
-  const BytesView args[] = {"xpending", "b", "g", "IDLE", "30000", "-", "+", "1"};
-  Duration script_time{};
-  Call{reading->transaction(), args, reply, node().jobs->cursors, node().jobs->scripts, script_time}
-      .Run(ResolveCommand(args));
-  EXPECT_THAT(text, testing::HasSubstr("ann"));
+class IdleTime : public SessionTest {
+ protected:
+  // The messages that are half a minute idle, after an outage of a minute.
+  Bytes IdleAfterOutage(FormatLevel level) {
+    Connect().Ask("XADD b 1 f v;XGROUP CREATE b g 0;XREADGROUP GROUP g ann STREAMS b >");
+    LogTime time(WallNow() + 10);
+    time.level = level;
+    time.gaps.Add({.at_ms = WallNow(), .length_ms = 60'000}, SpellId{1});
+    Bytes text;
+    Reply reply(text, Protocol::kResp2);
+    const auto reading = Reading::Create(router.store(0).rows, time);
+    const BytesView args[] = {"xpending", "b", "g", "IDLE", "30000", "-", "+", "1"};
+    Duration script_time{};
+    Call{reading->transaction(), args,       reply, node().jobs->cursors,
+         node().jobs->scripts,   script_time}
+        .Run(ResolveCommand(args));
+    return text;
+  }
+};
+
+TEST_F(IdleTime, CountsAMeasuredOutage) {
+  EXPECT_THAT(IdleAfterOutage(FormatLevel::kNewest), testing::HasSubstr("ann"));
+}
+
+using OpenBugOfIdleTimes = IdleTime;
+
+TEST_F(OpenBugOfIdleTimes, NoOutageCountsBeforeFinalizing) {
+  const Bytes idle = IdleAfterOutage(FormatLevel::kCollections);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(idle, testing::HasSubstr("ann")), "idle");
 }
 
 }  // namespace

@@ -328,5 +328,91 @@ TEST(CoveredWrites, AChainThatDidGoOnIsRefusedByNameOnceARunHasSeenThat) {
   EXPECT_EQ(run.ValueAt(run.fresh()), exact.value);
 }
 
+// Whether a restore would take that time, with no word of the operator's.
+bool FindsPoint(Backups& run, WallMs date_ms) {
+  const BackupContents contents = run.Contents();
+  auto found = run.Attempt(FindRestorePoint(run.store, contents, {date_ms}, run.progress));
+  return found.ok() && !found->Doubt();
+}
+
+// As a run of 0.4.0 stored it that was killed before any log had reached the promotion.
+TEST(OpenBug, AChainThatWentOnFromAFilteredCopyAndStoppedShortOfItsPromotionIsRestored) {
+  Backups run(WithFilteredDr());
+  run.Must(run.BackUpFrom(run.primary()));
+  const Backups::Mark filtered = run.Change(run.primary());
+  run.RunFor(3s);
+  run.Must(GoOnRegardless(run));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(FindsPoint(run, filtered.date_ms)), "FindsPoint");
+}
+
+// As a run of 0.4.0 stored it whose slow clock dated its first round before the promotion.
+TEST(OpenBug, AChainThatWentOnFromAFilteredCopyInARoundWithAnEarlyDateIsRestored) {
+  Backups run(WithFilteredDr());
+  run.Must(run.BackUpFrom(run.primary()));
+  run.Change(run.primary());
+  run.RunFor(3s);
+  run.Must(GoOnRegardless(run));
+  const Backups::Mark latest = PromoteAndGoOn(run);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(FindsPoint(run, latest.date_ms)), "FindsPoint");
+}
+
+// Gives the stored terms ids as 0.4.0 made them, which name no loss.
+void UnnameLosses(Backups& run) {
+  const auto unname = [](TermId& id) { id = TermId{Raw(id) | 1}; };
+  for (const RoundId& round : run.Contents().rounds) {
+    BackupManifest manifest = *run.Attempt(ReadManifest(run.store, round));
+    for (auto& [log, chains] : manifest.chains) {
+      for (auto& [began, chain] : chains) {
+        unname(chain.end.term);
+      }
+    }
+    for (auto& [chain, link] : manifest.links) {
+      for (Term& term : link.terms) {
+        unname(term.id);
+      }
+    }
+    run.store.objects.at(ManifestName(round)) = WrapRecord(Pack(manifest));
+  }
+}
+
+TEST(OpenBug, ATimeIsRestoredWhoseLossAnEarlierReleaseAccepted) {
+  Plan plan = InOwnStripes(MakePlan(Topology::kAlone));
+  plan.ceiling = FormatLevel{2};
+  Backups run(WithNewSite(plan));
+  Site& primary = run.primary();
+  run.Change(primary);
+  run.Must(run.BackUpFrom(primary));
+  run.Checkpoint(primary);
+  const DirectoryState state = StateOf(run, primary);
+  const Backups::Mark lost = run.Change(primary);
+  Lose(primary, state.open->id);
+  primary.ledger(Scenario::kLog).Fork(Epoch{}, state.SealedEnd().position);
+  *Accept(run, primary, Scenario::kLog, AcceptedLoss::kTail);
+  run.Change(primary);
+  run.Must(run.BackUpFrom(primary));
+  ASSERT_FALSE(FindsPoint(run, lost.date_ms));
+  UnnameLosses(run);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(FindsPoint(run, lost.date_ms)), "FindsPoint");
+}
+
+TEST(OpenBug, ATimeThatIsListedIsRefusedIfTheNodeThatKeptTheTimeDiedThen) {
+  Backups run;
+  run.Must(run.BackUp());
+  for (Node& node : run.primary().nodes()) {
+    node.machine.Crash();
+    run.RunFor(5s);
+    run.primary().BootStopped();
+    run.RunFor(3s);
+  }
+  run.Must(run.BackUp());
+  size_t refused = 0;
+  for (const auto& [from_ms, through_ms] : run.Contents().Restorable()) {
+    for (WallMs date_ms = from_ms; date_ms <= through_ms; date_ms += 100) {
+      refused += FindsPoint(run, date_ms) ? 0 : 1;
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
+}
+
 }  // namespace
 }  // namespace harbor::simulate

@@ -103,8 +103,26 @@ TEST(DatedDeadline, FollowsSmallStepsThatAddUpToALargeOne) {
   EXPECT_LE(DateAheadMs(clocks, -1200ms), kRoundingMs);
 }
 
-TEST(TimeToLive, IsNotCutByADateThatLaggedBeforeASettledOutage) {
+TEST(OpenBug, ANodeThatRestartsSoonAfterSeveralSmallStepsHasAnEarlyDate) {
   Clocks clocks(TwoLogs(Topology::kAlone));
+  clocks.Skew(clocks.primary(), -600ms);
+  clocks.RunFor(4s);
+  clocks.Skew(clocks.primary(), -1200ms);
+  clocks.RunFor(4s);
+  const int64_t before_ms = DateAheadMs(clocks, -1200ms);
+  for (Node& node : clocks.primary().nodes()) {
+    clocks.primary().Boot(node);
+    clocks.RunFor(1s);
+  }
+  const int64_t after_ms = DateAheadMs(clocks, -1200ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(after_ms, before_ms + kRoundingMs), "after_ms");
+}
+
+// Yields how much of a lease it cuts.
+int64_t SettleAnOutageAfterALaggingDate(FormatLevel level) {
+  Plan plan = TwoLogs(Topology::kAlone);
+  plan.ceiling = level;
+  Clocks clocks(plan);
   Site& site = clocks.primary();
   clocks.Skew(site, 90ms);
   clocks.RunFor(3s);
@@ -114,9 +132,18 @@ TEST(TimeToLive, IsNotCutByADateThatLaggedBeforeASettledOutage) {
   clocks.RunFor(5s);
   site.BootStopped();
   clocks.RunFor(3s);
-  ASSERT_TRUE(clocks.SettleOutage(site).ok());
+  *clocks.SettleOutage(site);
   const int64_t left_ms = Look(clocks, site).most_left_ms;
-  EXPECT_LE(end_ms - WallNow() - left_ms, kRoundingMs);
+  return end_ms - WallNow() - left_ms;
+}
+
+TEST(TimeToLive, IsNotCutByADateThatLaggedBeforeASettledOutage) {
+  EXPECT_LE(SettleAnOutageAfterALaggingDate(FormatLevel::kNewest), kRoundingMs);
+}
+
+TEST(OpenBug, ADateThatLaggedBeforeFinalizingCutsATimeToLive) {
+  const int64_t cut_ms = SettleAnOutageAfterALaggingDate(FormatLevel::kCollections);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(cut_ms, kRoundingMs), "cut_ms");
 }
 
 // A node that has restarted is unsure of the time until it gets a quick answer.

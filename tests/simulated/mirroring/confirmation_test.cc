@@ -1,5 +1,6 @@
 // A watermark or a grant ends with its grounds.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/members/landing_streams.h"
@@ -212,6 +213,33 @@ TEST_F(ConfirmationByTwo, OneThatAcceptsALossWhileCutOffNeedsForce) {
   ASSERT_LT(*Accept(scenario_, dr_, kLog, AcceptedLoss::kTail), confirmed);
   Console console(dr_);
   EXPECT_NE(scenario_.Attempt(Promote(console, {.dry_run = true}))->may_lack, "");
+}
+
+class OpenBugOfConfirmation : public Confirmation {
+ protected:
+  OpenBugOfConfirmation() : Confirmation(BeforeFinalizing()) {}
+
+  static Plan BeforeFinalizing() {
+    Plan plan = QuietPair(Topology::kFanOut);
+    plan.ceiling = FormatLevel::kCollections;
+    return plan;
+  }
+};
+
+TEST_F(OpenBugOfConfirmation, AStandbyThatIsGettingLostEntriesAgainNeedsNoForceBeforeFinalizing) {
+  scenario_.monitor().ExcuseWatermarks(true);
+  dr_.ledger(kLog).AllowGoingBack();
+  dr_.Boot(scenario_.Owner(dr_));
+  const Position confirmed = scenario_.Write();
+  scenario_.AwaitWatermark(confirmed);
+  scenario_.RunFor(2s);
+  scenario_.intercept = [](const Message& message) { return Fate{.lost = ShipsEntries(message)}; };
+  LoseEndOf(kLog);
+  ASSERT_LT(*Accept(scenario_, dr_, kLog, AcceptedLoss::kTail), confirmed);
+  scenario_.RunFor(3s);
+  Console console(dr_);
+  const std::string objection = scenario_.Attempt(Promote(console, {.dry_run = true}))->may_lack;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(objection, ""), "objection");
 }
 
 TEST(IdleRelay, ShowsNoWatermarkThatAConsistentPromotionHasDropped) {
