@@ -31,6 +31,15 @@ constexpr Duration kCompleteInterval = 2s;
 // For repair to find out whether an extent that could not be read is lost.
 constexpr Duration kSurveyTime = 1s;
 
+// It decides what the directory may store. The other settings wait for the next takeover.
+Task<> BindLevel(LogContext& context, Directory& directory) {
+  const FormatLevel level = context.cluster.settings().level;
+  if (level <= directory.state().settings.level || context.LacksNodes()) co_return;
+  Edit edit{.settings = directory.state().settings};
+  edit.settings->level = level;
+  co_await directory.Commit(std::move(edit)).Get();
+}
+
 }  // namespace
 
 Task<std::unique_ptr<Lander>> Lander::Open(LogContext& context, Repairer& repairer,
@@ -299,6 +308,7 @@ Task<> Lander::MovePiecesThrough(Position record) {
 Task<> Lander::KeepTrimmed() {
   while (true) {
     co_await SleepUntil(NextTick(kTrimInterval));
+    co_await BindLevel(context, *directory);
     if (const Position last = LastRecordToMove(); last != 0) co_await MovePiecesThrough(last);
     Position through = 0;
     {

@@ -4,12 +4,14 @@
 
 #include "cli/operate/recover.h"
 #include "cli/operate/upgrade.h"
+#include "cluster/members/landing_streams.h"
 #include "testkit/fakes/test_errors.h"
 #include "testkit/simulator/command.h"
 #include "testkit/simulator/console.h"
 #include "testkit/simulator/crowd.h"
 #include "testkit/simulator/operator.h"
 #include "testkit/simulator/scenario.h"
+#include "testkit/simulator/storage_audit.h"
 #include "testkit/simulator/upgrades.h"
 
 namespace harbor::simulate {
@@ -266,6 +268,19 @@ TEST(Levels, OutlastAnEtcdFromBeforeFinalizing) {
   site.BootStopped();
   EXPECT_GT(alone.Push(site), last);
   alone.Finish();
+}
+
+TEST(Levels, ReachLandingStreamsThatDoNotMove) {
+  Upgrading pair;
+  pair.RollAll();
+  for (Site* site : {&pair.dr(), &pair.primary()}) {
+    *pair.TryToFinalize(*site);
+    pair.RunFor(2s);
+    for (const LogId log : AllLogs(site->view())) {
+      EXPECT_EQ(pair.Attempt(ReadDirectory(*site, log))->state.settings.level, kNew) << Raw(log);
+    }
+  }
+  pair.Finish();
 }
 
 // As if a restored etcd's versions had caught up, with no node the wiser.
