@@ -12,7 +12,7 @@ namespace harbor {
 namespace {
 
 constexpr Duration kPatience = 1s;
-// A new cluster must be able to start without some of its machines. The watcher goes on asking.
+// A site that is rebuilt must be able to start without some machines. The watcher goes on asking.
 constexpr Duration kLongestWait = 15s;
 constexpr Duration kLookInterval = 2s;
 // In a larger cluster each node asks a few, and all together still ask everyone.
@@ -55,13 +55,15 @@ Task<Identities> AskOutsiders(Network& network, const View& view, std::vector<Ca
 }  // namespace
 
 Task<> RequireNoEarlierCluster(Cluster& cluster, View view, std::vector<Callee> listed,
-                               Instant since) {
+                               const Settings& initial, Instant since) {
   std::erase_if(listed, [&](const Callee& node) { return node.party.node == cluster.self(); });
   // The same ones at each try, so that a node cannot get past a veteran by trying often.
   const Identities others =
       co_await AskOutsiders(cluster.network(), view, std::move(listed), cluster.self());
   const auto veteran = VeteranAmong(others, view.settings.id);
-  if (!veteran && !others.silent().empty() && Now() < since + kLongestWait) {
+  const bool has_other_witness = initial.TakesEntries() || !initial.peers.empty();
+  if (!veteran && !others.silent().empty() &&
+      (!has_other_witness || Now() < since + kLongestWait)) {
     Fail(Fault::kUnavailable, "the node at {} has yet to say whether it has been in a cluster",
          *others.silent().begin());
   }

@@ -8,9 +8,10 @@
 namespace harbor {
 
 // For a node with a new disk, before the cluster has any logs. Throws kUnavailable if a node of
-// `listed` has been in another cluster than etcd's, or, for a while after `since`, if one hangs.
+// `listed` has been in another cluster than etcd's, or if one hangs. A cluster whose `initial`
+// settings make it serve nothing without a peer's word waits only for a while after `since`.
 Task<> RequireNoEarlierCluster(Cluster& cluster, View view, std::vector<Callee> listed,
-                               Instant since);
+                               const Settings& initial, Instant since);
 
 // Goes on asking the nodes of `listed` until all have joined. Stops every log if one has been in
 // another cluster, and this one has begun a history of its own. Never ends.

@@ -109,7 +109,7 @@ Task<> Membership::TryToJoin() {
   View view = co_await relay_.ReadView();
   if (!identity_ && view.OwnerOf(LogId{0}).epoch == Epoch{}) {
     is_founder_ = true;
-    co_await RequireNoEarlierCluster(cluster_, view, listed_, started_at_);
+    co_await RequireNoEarlierCluster(cluster_, view, listed_, initial_, started_at_);
   }
   if (view.settings.version == 0) {
     co_await Create();

@@ -1,6 +1,8 @@
 // etcd is restored from a backup, or rebuilt from too little. No log may open on less than the
 // disks know.
 
+#include <gtest/gtest-spi.h>
+
 #include "cluster/members/landing_streams.h"
 #include "testkit/simulator/lost_etcd_fixture.h"
 
@@ -407,11 +409,42 @@ TEST_F(Witnesses, ThatAreSilentForAWhileStillKeepAClusterFromBeingFounded) {
   EXPECT_TRUE(site_->etcd().records().empty());
 }
 
+// Empties etcd and three of five nodes, and starts those. Yields whether they serve.
+bool ServesBesideVeterans(void (*stop)(sim::Machine&)) {
+  Scenario scenario(QuietSite({1, 2}, 5));
+  Site& site = scenario.primary();
+  scenario.Write(3);
+  const Nodes nodes = AllOf(site);
+  for (Node* node : nodes) {
+    stop(node->machine);
+  }
+  site.etcd().Wipe();
+  site.ledger(Scenario::kLog).AllowGoingBack();
+  site.ledger(Scenario::kLog).Fork(Epoch{}, 0);
+  for (Node* node : std::span(nodes).first(3)) {
+    node->machine.drive().Wipe();
+    site.Boot(*node);
+  }
+  scenario.RunFor(5min);
+  return site.Owner(Scenario::kLog) != nullptr;
+}
+
+TEST(Founders, WithNoPeerWaitForNodesThatStaySilent) {
+  EXPECT_FALSE(ServesBesideVeterans([](sim::Machine& machine) { machine.LosePower(); }));
+}
+
+TEST(OpenBug, AClusterIsFoundedBesideNodesThatRefuseConnections) {
+  const bool serves = ServesBesideVeterans([](sim::Machine& machine) { machine.Crash(); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(serves), "serves");
+}
+
 TEST_F(Witnesses, StopAClusterThatWasFoundedWhileTheyWereOff) {
   Start(QuietSite({1, 2}, 5));
   scenario_->Write(3);
   const Nodes nodes = AllOf(*site_);
-  CutPower(nodes);
+  for (Node* node : nodes) {
+    node->machine.Crash();
+  }
   site_->etcd().Wipe();
   site_->ledger(kLog).AllowGoingBack();
   site_->ledger(kLog).Fork(Epoch{}, 0);
