@@ -15,9 +15,9 @@ Seed 7107913 of 0.4.0 was this bug: most of a relay's disks went back, and its s
 
 **Wrong guess** The first wait was in the owner's memory, and ended after 5 s with no entry, or after a minute. A model testing real processes read a short log beside a live source in both ways. `LostTail.AStandbyIsNotReadShortIfEntriesComeSlowlyOrItsLogMoves` failed for both.
 
-**What remains** Before `upgrade finalize` the position is not stored, so a move still ends the wait. A standby below full width cannot catch up, and is read as it is.
+**What remains** Before `upgrade finalize` the position is not stored, so a move still ends the wait. A standby below full width cannot catch up, and is read as it is [after 5 s](standby-is-read-short-while-its-nodes-start.md).
 A minute with no entry also ends the wait, as `OpenBug.AStandbyIsReadShortAfterAMinuteWithNoEntry` shows. We tried no limit. A model then found an intact standby unreadable for good, on a link that opened only one way. It cannot tell itself from one whose disks forgot, and a standby must serve reads while nothing is shipped.
 
 **Test** `LostTail.ASourceRemembersWhatWasConfirmedWhenItsLogMoves`, `LostTail.AStandbyCatchesUpBeforeItIsReadIfItsSourceForgotTheWatermark`, and `testkit/model/arrears.pml`.
 
-**Cost** It needs level 3. One edit of the directory for each peer at a handover, before the writes pause. After both sites restart, a standby with a backlog is unreadable until it has that, and `status` shows only its lag. `peer pause` at the source ends the wait.
+**Cost** It needs level 3. One edit of the directory for each peer at a handover, before the writes pause. After both sites restart, a standby with a backlog is unreadable until it has that, and `status` says so. `peer pause` at the source ends the wait.

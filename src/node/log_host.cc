@@ -129,6 +129,9 @@ LogStatus StatusOf(LogHost::Hosted& open) {
   if (state.settings.TakesWrites()) status.open_gaps = open_log.executor.clock().Unmeasured();
   status.prefixes = state.origin.filter.prefixes;
   status.unreadable = !open_log.applier.problem().empty();
+  if (status.problem.empty() && open_log.IsInArrears()) {
+    status.problem = "it puts reads off until it has caught up with its source after a restart";
+  }
   status.backlog_ms = open_log.applier.backlog() / 1ms;
   status.stalled_ms = open.stalls.stalled_for() / 1ms;
   if (state.settings.TakesEntries() && end.position > 0) {

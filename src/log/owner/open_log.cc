@@ -114,6 +114,7 @@ class OpenLog::Served final : public ServedLog {
 
   bool KnowsFilterOf(std::string_view peer) const override { return FilterToldBy(peer) != nullptr; }
 
+  Instant opened_at() const { return opened_at_; }
   bool MayLead(std::string_view peer) const override { return !network_.IsReceiver(peer); }
 
   uint64_t LastReceiptFrom(std::string_view peer) const override {
@@ -271,9 +272,10 @@ Position OpenLog::MayHaveConfirmed(std::string_view peer) const {
 
 void OpenLog::PutOffReadsUntil(Position position) { owed_ = std::max(owed_, position); }
 
-// Below full width it could never catch up.
+// Below full width it could never catch up, unless more nodes are just starting.
 bool OpenLog::IsInArrears() const {
-  return entries.last() < owed_ && state().settings.TakesEntries() && context.writable();
+  return entries.last() < owed_ && state().settings.TakesEntries() &&
+         (context.writable() || context.ExpectsNodes(served_->opened_at()));
 }
 
 Task<> OpenLog::EndArrears() {

@@ -234,6 +234,37 @@ TEST(LostTail, AStandbyIsNotReadShortIfEntriesComeSlowlyOrItsLogMoves) {
   }
 }
 
+TEST(LostTail, AStandbyIsNotReadShortIfItsNodesStartOneByOne) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    Plan plan = QuietPair();
+    plan.sites[1].code = kWide;
+    plan.sites[1].nodes = kWide.width();
+    Scenario scenario(plan, seed);
+    Site& dr = scenario.dr();
+    const Position last = LoseMirroredEntries(scenario, dr);
+    Node& late = dr.nodes().back();
+    late.machine.Crash();
+    scenario.monitor().ExcuseWatermarks(true);
+    dr.ledger(kLog).AllowGoingBack();
+    scenario.intercept = OnlyQuestionsCross;
+    Restart(scenario.primary());
+    ASSERT_FALSE(scenario.Status(dr).writable);
+    scenario.RunFor(2s);
+    auto early = scenario.TryOnce(dr, Scenario::Request::kReadAll);
+    EXPECT_FALSE(early.ok() && *early < last) << seed;
+    dr.Boot(late);
+    scenario.RunFor(10s);
+    const LogStatus status = scenario.Status(dr);
+    ASSERT_TRUE(status.writable);
+    auto read = scenario.TryOnce(dr, Scenario::Request::kReadAll);
+    EXPECT_FALSE(read.ok() && *read < last) << seed;
+    EXPECT_EQ(status.problem.starts_with("it puts reads off"), !read.ok()) << seed;
+    scenario.intercept = nullptr;
+    EXPECT_TRUE(ExpectNoReadBelow(scenario, dr, last));
+    EXPECT_EQ(scenario.Status(dr).problem, "");
+  }
+}
+
 TEST(OpenBug, AStandbyIsReadShortAfterAMinuteWithNoEntry) {
   const bool is_short = std::ranges::any_of(
       std::array{1, 2, 3}, std::bind_front(IsReadShortBesideItsSource, false, 70s));
