@@ -14,6 +14,7 @@ An owner that has lacked nodes for 2 s now *rests*: it records its ends in etcd,
 The invariant is that nothing is committed under a directory whose ends are recorded. A log therefore leaves its rest only by moving to a new directory. Merely erasing the ends would be unsafe, since `recover` believes a backup of etcd that names the present directory.
 
 An heir still needs the streams if the owner died before it could rest, or if the log is a standby's. Only the streams then know what was acknowledged, so waiting is the only safe course. It also needs them if the unstored entries exceed 512 KiB, or below level 3.
+`OpenBug.AStandbysLogWaitsForItsStreamsBelowFullWidth` shows the wait on a standby. A rest cannot end it: a source lands batches without the owner, so only a stream can say that no later one was confirmed.
 
 For the second wait, a timeout now counts against a holder only if another has answered quickly meanwhile. Otherwise the writer asks it again, for up to a minute.
 

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/members/landing_streams.h"
@@ -565,6 +566,34 @@ TEST(Landing, AStuckLogDoesNotKeepItsStreamFromBeingTrimmed) {
   scenario.dr().Owner(kFirstStream)->machine.Crash();
   EXPECT_GE(scenario.ReadAll(scenario.dr()), last);
   scenario.Finish();
+}
+
+// Two of four nodes die and a third restarts, so the streams that they owned wait for them.
+TEST(OpenBug, AStandbysLogWaitsForItsStreamsBelowFullWidth) {
+  Plan plan = MakePlan();
+  plan.sites[1].code = {1, 2};
+  plan.sites[1].nodes = 4;
+  Scenario scenario(plan);
+  Site& dr = scenario.dr();
+  scenario.RunFor(15s);
+  const Position last = scenario.Write(3);
+  scenario.AwaitWatermark(last);
+  scenario.RunFor(10s);
+  const std::vector<Node*> holders = scenario.Holders(dr);
+  ASSERT_GE(scenario.ReadAll(dr), last);
+  for (Node* node : std::span(holders).subspan(1)) {
+    node->machine.Crash();
+  }
+  dr.Boot(*holders[3]);
+  scenario.RunFor(30s);
+  ASSERT_EQ(dr.Owner(Scenario::kLog), holders[0]);
+  auto read = scenario.TryOnce(dr, Scenario::Request::kReadAll);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read.ok()), "read.ok()");
+  ASSERT_FALSE(read.ok());
+  EXPECT_NE(std::string_view(read.error().what()).find("landing stream"), std::string_view::npos)
+      << read.error().what();
+  dr.BootStopped();
+  EXPECT_GE(scenario.ReadAll(dr), last);
 }
 
 }  // namespace
