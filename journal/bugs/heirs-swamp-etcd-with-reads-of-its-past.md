@@ -21,4 +21,4 @@ Each row is one run of `bench/start.py`, on a machine that compilers and other c
 | All three | 667 + 333, 667 | 32 cores at idle priority, data in memory | 62 s | 224 s |
 | All three | 400 + 200, 4,096 | The same, beside several builds | 75 s | `up` returned after about 280 s. DR had not caught up after 420 s. |
 
-In the restarts, hundreds of nodes were marked down and hundreds of logs were handed on. Shippers then timed out for minutes while the cores were full. Whether that feeds on itself is not known.
+In the restarts, hundreds of nodes were marked down and hundreds of logs were handed on. Shippers then timed out for minutes while the cores were full. That [fed on itself](busy-sites-never-catch-up.md).

@@ -23,6 +23,8 @@ constexpr size_t kWellCompressedBytes = 32 * kKiB;
 // With fewer, compressing their batches together would not repay the sink for compressing again.
 constexpr size_t kLeastLogsToBundle = 3;
 constexpr Duration kMostPatience = 64s;
+// A probe makes the sink collect, prove its ownership and commit, and may need a new extent.
+constexpr int kPatienceInRoundTrips = 16;
 constexpr Duration kQuickLargeBatch = 1s;
 constexpr Duration kEntryIsLate = 100ms;
 constexpr Duration kDoorDrainTime = 500ms;
@@ -60,6 +62,8 @@ Task<> BatchSender::Run(Terms terms) {
   reader_.reset();
   *ended;
 }
+
+Duration BatchSender::patience() const { return link_.AtLeast(patience_, kPatienceInRoundTrips); }
 
 bool BatchSender::WindowIsFull() const {
   if (in_flight_->size() == 0) return false;
@@ -230,7 +234,7 @@ Task<> BatchSender::CheckInWhileLanding() {
     if (rests && landed_ && Now() < rest_until) continue;
     if (std::exchange(landed_, false) || sink_is_quiet_) {
       rest_until = NextTick(kRareCheckInInterval);
-      sink_is_quiet_ = !co_await CheckInAt(terms_->sink.owner, due);
+      sink_is_quiet_ = !co_await CheckInAt(terms_->sink.owner, due, well_at + kLongestWithoutSink);
     }
     if (!sink_is_quiet_) well_at = Now();
     if (Now() > well_at + kLongestWithoutSink) {
@@ -240,11 +244,13 @@ Task<> BatchSender::CheckInWhileLanding() {
 }
 
 // Yields whether the log is open there, and has reached `due`.
-Task<bool> BatchSender::CheckInAt(Address sink, Position due) {
+Task<bool> BatchSender::CheckInAt(Address sink, Position due, Instant deadline) {
   const CheckIn request{terms_->route, OriginFrom(cluster_), LagForSink(), clocks_.ForSink(), due};
   const Instant sent_at = Now();
+  const Duration timeout =
+      std::max(kLeastPatience / 2, std::min(link_.LateAfter({}), deadline - Now()));
   auto time = co_await Try(cluster_.network().Call(PeerAt(terms_->sink.name, sink), request,
-                                                   {Priority::kCommit, kLeastPatience / 2}));
+                                                   {Priority::kCommit, timeout}));
   // One that waited for a connection or a takeover says little about the clocks.
   if (time.ok() && *time && sink == terms_->sink.owner)
     clocks_.HearSink(terms_->sink.name, **time, sent_at);
@@ -261,7 +267,7 @@ Duration BatchSender::StalledFor() const {
 Task<> BatchSender::FollowSink() {
   Location& sink = terms_->sink;
   while (true) {
-    while (!IsDoor(sink) && !sink_is_quiet_ && StalledFor() < kSinkIsLate) {
+    while (!IsDoor(sink) && !sink_is_quiet_ && StalledFor() < link_.LateAfter(kSinkIsLate)) {
       co_await SleepUntil(NextTick(kSinkIsLate));
     }
     auto [answered, heir] = co_await link_.AwaitMove(peer_, open_log_.id(), sink.epoch);
@@ -271,7 +277,7 @@ Task<> BatchSender::FollowSink() {
       sink = std::move(*heir);
       terms_->route.pass_on = sink_is_quiet_ = false;
       in_flight_->SendAgainToSink();
-    } else if (StalledFor() >= patience_) {
+    } else if (StalledFor() >= patience()) {
       // If the peer still answers, the link may just be slow for a batch of this size.
       if (answered) patience_ = std::min(2 * patience_, kMostPatience);
       Fail(Fault::kTimeout, "the peer does not acknowledge batches");
@@ -286,7 +292,9 @@ Task<> BatchSender::FollowSink() {
 Task<> BatchSender::DrainDoor() {
   const Instant pause_at = Now() + kDoorDrainTime;
   while (in_flight_->awaits_sink()) {
-    if (StalledFor() >= 2 * kSinkIsLate) Fail(Fault::kUnreachable, "the peer's node is silent");
+    if (StalledFor() >= link_.LateAfter(2 * kSinkIsLate)) {
+      Fail(Fault::kUnreachable, "the peer's node is silent");
+    }
     changing_address_ = Now() >= pause_at;
     co_await window_changed_.WaitFor(kSinkIsLate);
   }

@@ -10,7 +10,6 @@
 
 namespace harbor {
 
-// For a receipt, or for the answer to a probe.
 constexpr Duration kLeastPatience = 2s;
 
 // Cuts a log's entries into batches for one peer, paces them, and collects their receipts.
@@ -38,7 +37,8 @@ class BatchSender {
   bool running() const { return in_flight_.has_value(); }
   uint64_t bytes_sent() const { return *bytes_sent_; }
   Instant receipt_at() const { return receipt_at_; }
-  Duration patience() const { return patience_; }
+  // For a receipt, or for the answer to a probe.
+  Duration patience() const;
   // While `seeding`, batches in flight say nothing about the oldest entry that the peer may lack.
   std::optional<int64_t> LagMs(bool seeding) const;
 
@@ -52,7 +52,7 @@ class BatchSender {
   Task<> CollectReceipts();
   Task<> UntilProbeIsNeeded();
   Task<> CheckInWhileLanding();
-  Task<bool> CheckInAt(Address sink, Position due);
+  Task<bool> CheckInAt(Address sink, Position due, Instant deadline = kNever);
   Task<> FollowSink();
   Task<> DrainDoor();
   Duration StalledFor() const;

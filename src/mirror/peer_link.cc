@@ -13,6 +13,7 @@ constexpr Duration kAskAnotherPerNode = 2ms;
 constexpr Duration kKeepChoicesPerNode = 25ms;
 constexpr Duration kDoorInterval = 3s;
 constexpr Duration kMoveWait = 400ms;
+constexpr Duration kLongestMoveWait = 2s;
 constexpr Duration kSilenceWait = 200ms;
 
 }  // namespace
@@ -105,7 +106,7 @@ Task<Location> PeerLink::Ask(Peer peer, Locate request) {
     if (!has_one && std::ranges::count(chosen_, address) == 0) chosen_.push_back(address);
     ask(address);
   };
-  const Duration patience = wait + std::max(kAskAnother, kAskAnotherPerNode * fellows);
+  const Duration patience = wait + AtLeast(std::max(kAskAnother, kAskAnotherPerNode * fellows), 2);
   // Two are asked at once, so that one silent node costs no time, and more if both are slow.
   if (!last_to_answer_.empty()) ask(last_to_answer_);
   while (asked.size() < kAskedAtOnce) {
@@ -152,12 +153,13 @@ Task<Location> FindAtAnyAddress(Cluster& cluster, Peer peer, LogId log) {
 
 Task<Location> PeerLink::AskAtAnyAddress(Peer peer, LogId log) {
   PeerLink link(cluster_, contacts_);
+  link.last_to_answer_ = contacts_->last_to_answer();
   const auto is_peer = [&peer](Result<Location>& found) {
     return found.ok() && !IsStranger(peer, *found);
   };
   Gather<Location> answers;
   answers.Add(0, link.Ask(peer, {log}));
-  auto best = co_await answers.Next(Now() + kAskAnother);
+  auto best = co_await answers.Next(Now() + AtLeast(kAskAnother, 2));
   if (best && is_peer(best->result)) co_return std::move(*best->result);
   for (const Address& address : peer.addresses) {
     answers.Add(0, AskOnlyAt(peer, address, log));
@@ -173,7 +175,9 @@ Task<Location> PeerLink::AskAtAnyAddress(Peer peer, LogId log) {
 
 Task<PeerLink::Move> PeerLink::AwaitMove(Peer peer, LogId log, Epoch past) {
   const Instant next_try = Now() + kSinkIsLate;
-  auto found = co_await Try(Find(std::move(peer), {log, past, kMoveWait / 1ms}));
+  const auto wait_ms =
+      static_cast<uint16_t>(std::min(LateAfter(kMoveWait), kLongestMoveWait) / 1ms);
+  auto found = co_await Try(Find(std::move(peer), {log, past, wait_ms}));
   if (found.ok() && !found->owner.empty() && found->epoch > past) co_return {true, *found};
   co_await SleepUntil(next_try);
   co_return {.answered = found.ok()};

@@ -57,12 +57,19 @@ class PeerLink {
   Task<Location> Ask(Peer peer, Locate request);
   // Ask, which tries only a few nodes, for a caller that will not try again.
   Task<Location> AskAtAnyAddress(Peer peer, LogId log);
+  // `least`, or so many round trips if the peer answers that slowly. A wait that a busy peer cannot
+  // meet ends in more questions, which make it busier.
+  Duration AtLeast(Duration least, int round_trips) const {
+    return std::max(least, round_trips * contacts_->round_trip());
+  }
+  // The same, for a call that takes the peer little work.
+  Duration LateAfter(Duration least) const { return AtLeast(least, 4); }
   struct Move {
     bool answered = false;
     std::optional<Location> heir;
   };
-  // Waits at the peer, for some hundred milliseconds, until the log has a live owner of a later
-  // epoch than `past`.
+  // Waits at the peer, for some hundred milliseconds or a few round trips, until the log has a live
+  // owner of a later epoch than `past`.
   Task<Move> AwaitMove(Peer peer, LogId log, Epoch past);
   // A node of the peer to which this one has a connection, with epoch 0 and as if it were the
   // owner: it passes probes and batches on. So a log's heir ships at once, where finding the sink

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/members/retry_pause.h"
 #include "core/runtime/poll.h"
 #include "core/runtime/promise.h"
 #include "log/format/step_back.h"
@@ -35,42 +36,56 @@ struct Contact {
   Instant give_up;          // Signs that an answer is coming put it off.
   Instant await_log_until;  // So long, any answer from the peer's site is such a sign.
   bool is_located = false;
+  std::set<std::pair<Address, Epoch>> asked;  // Owners whose answers are awaited.
 
   void WaitUntil(Instant time) { give_up = std::max(give_up, time); }
 };
 
-Task<Recalled> Ask(Cluster& cluster, PeerLink& link, Peer peer, Recall request, Contact& contact) {
-  const Instant began = Now();
-  const Location found = co_await link.AskAtAnyAddress(std::move(peer), request.route.log);
-  contact.WaitUntil(std::min(Now() + kPatience, contact.await_log_until));
-  if (found.owner.empty()) Fail(Fault::kUnavailable, "the log has no owner at the peer");
-  // On a slow link, the second connection takes as long as the first.
-  if (!std::exchange(contact.is_located, true)) contact.WaitUntil(Now() + 2 * (Now() - began));
+Task<Recalled> AskOwner(Cluster& cluster, Location found, Recall request, Contact& contact) {
   request.route.to = found.id;
   Gather<Recalled> call;
   call.Add(0, cluster.network().Call(found.Owner(), request));
   auto reply = co_await call.Next(Now() + kRetryAfterFailure);
   while (!reply) {
+    const Instant asked_at = Now();
     co_await cluster.network().Call(found.Owner(), Locate{request.route.log});
+    const Duration round_trip = Now() - asked_at;
     reply = co_await call.Next(Now() + kSinkIsLate);
     // It is alive, and would have refused at once if it could not answer.
-    if (!reply) contact.WaitUntil(Now() + kPatience);
+    if (!reply) contact.WaitUntil(Now() + std::max(kPatience, 2 * round_trip));
   }
   co_return std::move(*reply->result);
+}
+
+Task<Recalled> Ask(Cluster& cluster, PeerLink& link, Peer peer, Recall request, Contact& contact) {
+  const Instant began = Now();
+  const Location found = co_await link.AskAtAnyAddress(std::move(peer), request.route.log);
+  // Long enough for the next try to be answered.
+  const Duration until_next_sign = std::max(link.LateAfter(kPatience), 4 * (Now() - began));
+  contact.WaitUntil(std::min(Now() + until_next_sign, contact.await_log_until));
+  if (found.owner.empty()) Fail(Fault::kUnavailable, "the log has no owner at the peer");
+  // On a slow link, the second connection takes as long as the first.
+  if (!std::exchange(contact.is_located, true)) contact.WaitUntil(Now() + 2 * (Now() - began));
+  const auto [asked, is_first] = contact.asked.emplace(found.owner, found.epoch);
+  if (!is_first) Fail(Fault::kUnavailable, "the log's owner has yet to answer");
+  auto answer = co_await Try(AskOwner(cluster, found, std::move(request), contact));
+  contact.asked.erase(asked);
+  co_return std::move(*answer);
 }
 
 // The peer's log may be between owners, and a dead owner may be silent. The caller sets the limit.
 Task<Recalled> KeepAsking(Cluster& cluster, PeerLink& link, Peer peer, Recall request,
                           Contact& contact) {
   Gather<Recalled> tries;
-  while (true) {
+  for (const Instant began = Now();;) {
     tries.Add(0, Ask(cluster, link, peer, request, contact));
     const Instant asked_at = Now();
-    while (auto answer = co_await tries.Next(asked_at + kSinkIsLate)) {
+    while (auto answer = co_await tries.Next(asked_at + link.AtLeast(kSinkIsLate, 2))) {
       Result<Recalled>& result = answer->result;
       if (result.ok() || result.Is(Fault::kRefused)) co_return std::move(*result);
     }
-    co_await SleepUntil(asked_at + kRetryAfterFailure);
+    const Duration pause = RetryPause(cluster.settings(), kRetryAfterFailure, asked_at - began);
+    co_await SleepUntil(asked_at + std::min(pause, kPatience / 2));
   }
 }
 
@@ -199,8 +214,28 @@ Task<> OfferToSource(OpenLog& open_log, PeerLinks& links, Position last) {
   co_await open_log.context.cluster.network().Call(found.Owner(), offer);
 }
 
+// A peer takes an entry only at the end of its copy. So one that has confirmed an entry which this
+// owner wrote, after `inherited`, holds none that the log has lost.
+void NoteAgreeing(const OpenLog& open_log, Position inherited, std::set<ClusterId>& agreeing) {
+  const DirectoryState& state = open_log.state();
+  for (const Peer& peer : state.settings.peers) {
+    const Position confirmed = WatermarkOf(open_log.watermarks, peer.name).value_or(0);
+    const Term* term = confirmed > inherited ? state.history.At(confirmed) : nullptr;
+    if (term != nullptr && term->tags.empty() && peer.id != ClusterId{}) agreeing.insert(peer.id);
+  }
+}
+
+// Whether a peer that only receives would contradict itself by claiming lost entries.
+bool HasWaivedClaims(const OpenLog& open_log, const std::string& name,
+                     const std::set<ClusterId>& agreeing) {
+  const Peer* peer = open_log.state().settings.FindPeer(name);
+  return peer != nullptr && agreeing.contains(peer->id) &&
+         open_log.context.cluster.network().IsReceiver(name);
+}
+
 // Doubles `patience` while any is silent, so that no link is too slow for a witness.
-Task<> AskAgain(OpenLog& open_log, PeerLinks& links, Duration& patience) {
+Task<> AskAgain(OpenLog& open_log, PeerLinks& links, Duration& patience,
+                const std::set<ClusterId>& agreeing) {
   LogContext& context = open_log.context;
   const DirectoryState& state = open_log.state();
   const Role role = state.settings.role.shown();
@@ -224,8 +259,9 @@ Task<> AskAgain(OpenLog& open_log, PeerLinks& links, Duration& patience) {
     if (IsSource(state, name)) {
       source_lacks_some = LatestFork(state.history, last, answer.history, answer.last) < last;
       KeepFurthest(best, name, scales.FromSource(answer, answer.trimmed));
-    } else if (state.settings.TakesWrites() ||
-               !(scales.MayRetrace() || answers.contains(state.origin.name))) {
+    } else if (state.settings.TakesWrites()
+                   ? !HasWaivedClaims(open_log, name, agreeing)
+                   : !(scales.MayRetrace() || answers.contains(state.origin.name))) {
       KeepFurthest(best, name, scales.FromPeer(answer, !answer.has_other_source));
     }
   }
@@ -350,7 +386,10 @@ Task<> HeedLateWitnesses(OpenLog& open_log, PeerLinks& links, std::function<bool
   Position seen = 0;
   Instant may_ask_at{};
   Duration patience = kPatience;
+  const Position inherited = open_log.entries.last();
+  std::set<ClusterId> agreeing;
   while (true) {
+    NoteAgreeing(open_log, inherited, agreeing);
     const Settings& settings = open_log.state().settings;
     if (settings.TakesEntries() && seen != open_log.entries.last()) {
       seen = open_log.entries.last();
@@ -358,7 +397,7 @@ Task<> HeedLateWitnesses(OpenLog& open_log, PeerLinks& links, std::function<bool
     }
     const bool is_due = settings.TakesWrites() ? has_fork() : settings.TakesEntries();
     if (is_due && Now() >= may_ask_at) {
-      std::ignore = co_await Try(AskAgain(open_log, links, patience));
+      std::ignore = co_await Try(AskAgain(open_log, links, patience, agreeing));
       may_ask_at = Now() + kAskAgainInterval;
     }
     co_await Sleep(kLookInterval);

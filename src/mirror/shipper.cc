@@ -21,6 +21,7 @@ constexpr Duration kProbeInterval = 100ms;
 constexpr Duration kRareProbeInterval = 2s;
 // For a sink that has gone to get an heir. Asking sooner would name the old one, and waste a trip.
 constexpr Duration kMoveWait = 150ms;
+constexpr Duration kMostProbePatience = 32s;
 constexpr Position kMostBehindWhenEarly = 10'000;
 constexpr Duration kLogInterval = 1min;
 
@@ -193,13 +194,23 @@ Task<SinkState> Shipper::Ask(Position last, Reign to_join) {
   if (auto time = sender_.clocks().ForSink()) probe.time = std::move(*time);
   Gather<SinkState> call;
   // On the batches' own connection, so that a dead one is found out and replaced.
-  call.Add(0,
-           cluster_.network().Call(sink_->Owner(), probe, {Priority::kCommit, sender_.patience()}));
-  auto answer = co_await call.Next(Now() + kSinkIsLate);
+  const CallOptions options{Priority::kCommit,
+                            std::max(sender_.patience(), std::exchange(probe_patience_, {}))};
+  call.Add(0, cluster_.network().Call(sink_->Owner(), probe, options));
+  auto answer = co_await call.Next(Now() + link_.LateAfter(kSinkIsLate));
   if (answer) co_return std::move(*answer->result);
+  Gather<Location> sign_of_life;
+  if (!IsDoor(*sink_))
+    sign_of_life.Add(0, cluster_.network().Call(sink_->Owner(), Locate{}, options));
   // The node that named the sink may not yet have heard of its death.
   const auto take = [](auto& from, auto& into) -> Task<> { into = co_await from.Next(); };
   co_await FirstOf(take(call, answer), FailOnceSinkMoves());
+  // A sink that is only slow would do the same work for each probe in vain.
+  if (answer->result.Is(Fault::kTimeout)) {
+    const auto sign = co_await sign_of_life.Next(Now());
+    if (sign && sign->result.ok())
+      probe_patience_ = std::min(2 * options.timeout, kMostProbePatience);
+  }
   co_return std::move(*answer->result);
 }
 

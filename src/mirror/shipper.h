@@ -73,6 +73,7 @@ class Shipper {
   Obstacle ended_by_ = Obstacle::kOther;
 
   bool sink_takes_entries_ = true;  // By its last answer.
+  Duration probe_patience_{};       // Grows while a live sink is too slow to answer one.
   bool seeding_ = false;
   bool asked_while_outranked_ = false;  // For the watermark.
   bool awaits_room_ = false;            // The last conversation ended because the peer is full.

@@ -25,7 +25,8 @@ class CountedPair : public Scenario {
  public:
   explicit CountedPair(Plan plan) : Scenario(std::move(plan)) {
     intercept = [this](const Message& message) {
-      if (message.reply != nullptr) return Fate{};
+      if (message.reply != nullptr) return Fate{.delay = delay};
+      locates += message.method == Locate::kMethod;
       ++calls;
       reminders += message.method == Remind::kMethod;
       probes += message.method == Probe::kMethod;
@@ -34,7 +35,8 @@ class CountedPair : public Scenario {
         if (!IsLandingStream(append.copy.log)) own_stripes.emplace(append.copy, append.offset);
       }
       const bool is_append = message.method == AppendBlocks::kMethod;
-      return Fate{.lost = loses && loses(message), .delay = is_append ? append_delay : 0ms};
+      return Fate{.lost = loses && loses(message),
+                  .delay = delay + (is_append ? append_delay : 0ms)};
     };
     AwaitLogs();
   }
@@ -46,7 +48,7 @@ class CountedPair : public Scenario {
     }
   }
   void CountFor(Duration time) {
-    calls = reminders = probes = 0;
+    calls = reminders = probes = locates = 0;
     own_stripes.clear();
     RunFor(time);
   }
@@ -54,7 +56,9 @@ class CountedPair : public Scenario {
   size_t calls = 0;
   size_t reminders = 0;
   size_t probes = 0;
+  size_t locates = 0;
   std::set<std::pair<CopyId, uint64_t>> own_stripes;
+  Duration delay{};  // Of every message, as between nodes that are short of cores.
   Duration append_delay{};
   std::function<bool(const Message&)> loses;
 };
@@ -194,6 +198,37 @@ TEST(ManyLogs, KeepToTheirStreamsWithLittleMemoryAndThroughAStall) {
   EXPECT_LE(pair.own_stripes.size(), 4 * pair.logs().size());
   pair.clients().Stop();
   pair.Finish();
+}
+
+// A probe needs several round trips inside the peer, so it then takes seconds.
+TEST(ManyLogs, ShipAfterARestartOfBusyNodesAndAskFewQuestions) {
+  CountedPair pair(PairWith(5, 6));
+  pair.RunFor(5s);
+  for (Site& site : pair.sites()) {
+    CutPower(AllOf(site));
+    site.BootStopped();
+  }
+  pair.delay = 300ms;
+  pair.CountFor(60s);
+  EXPECT_LE(pair.locates, 4 * 60 * pair.logs().size());
+  const auto has_watermark = [&pair](LogId log) {
+    const auto status = pair.primary().Status(log);
+    return status && status->peers.at("dr").watermark;
+  };
+  EXPECT_EQ(std::ranges::count_if(pair.logs(), has_watermark), pair.logs().size())
+      << pair.Describe();
+}
+
+TEST(ManyLogs, ThatGetNoEntriesFromABusySourceAskItFewQuestions) {
+  CountedPair pair(PairWith(5, 6));
+  pair.RunFor(5s);
+  pair.delay = 400ms;
+  pair.loses = [](const Scenario::Message& message) {
+    return CrossesLink(message) && message.from.site == "primary";
+  };
+  pair.RunFor(10s);
+  pair.CountFor(20s);
+  EXPECT_LE(pair.locates, 4 * 20 * pair.logs().size());
 }
 
 }  // namespace

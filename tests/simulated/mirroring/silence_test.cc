@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "mirror/messages.h"
 #include "node/log_messages.h"
 #include "node/status_messages.h"
 #include "testkit/simulator/scenario.h"
@@ -108,6 +109,19 @@ TEST(StalledLog, IsNotOneWithNothingToCommit) {
   cut_off.RunFor(30s);
   EXPECT_EQ(cut_off.Status(cut_off.primary()).stalled_ms, 0);
   EXPECT_EQ(cut_off.Status(cut_off.dr()).stalled_ms, 0);
+}
+
+TEST(SlowSink, IsReachedThoughEachProbeTakesItSeconds) {
+  Scenario scenario;
+  scenario.AwaitWatermark(scenario.Write());
+  scenario.intercept = [](const Scenario::Message& message) {
+    const bool is_late = message.method == Probe::kMethod && message.reply != nullptr;
+    return Scenario::Fate{.delay = is_late ? 5s : 0s};
+  };
+  scenario.Owner(scenario.primary()).machine.Crash();
+  const Position written = scenario.Write();
+  scenario.RunFor(20s);
+  EXPECT_GE(scenario.Watermark(), written);
 }
 
 }  // namespace

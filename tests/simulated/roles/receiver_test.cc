@@ -1,7 +1,9 @@
 // A cluster that is trusted only to receive neither deposes nor fills those before it.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "mirror/recollection.h"
 #include "testkit/fakes/test_errors.h"
 #include "testkit/simulator/crowd.h"
 #include "testkit/simulator/scenario.h"
@@ -65,6 +67,58 @@ TEST(Receiver, DoesNotLeaveAnothersLaterPromotion) {
     const Result<> rejoined = crowd.Run(crowd.Rejoin(far, scenario.primary(), /*reseed=*/false));
     EXPECT_TRUE(FailedWith(rejoined, Fault::kRefused, "a later promotion"));
   }
+}
+
+// From now on its answers claim more of the primary's entries than there ever were.
+void Overstate(Scenario& scenario) {
+  constexpr Position kMore = 1000;
+  scenario.world().fabric().receivers = {{"primary", "dr"}};
+  scenario.intercept = [](const Scenario::Message& message) {
+    if (message.from.site != "dr" || message.reply == nullptr || !message.reply->ok()) {
+      return Scenario::Fate{};
+    }
+    Bytes& reply = **message.reply;
+    if (message.method == Recall::kMethod) {
+      auto answer = Unpack<Recalled>(reply);
+      answer.last += kMore;
+      reply = Pack(answer);
+    } else if (message.method == Probe::kMethod) {
+      auto answer = Unpack<SinkState>(reply);
+      answer.last += kMore;
+      answer.has_source_last = false;
+      reply = Pack(answer);
+    }
+    return Scenario::Fate{};
+  };
+}
+
+Plan QuietPair() {
+  Plan plan = MakePlan();
+  plan.options.open_log.heartbeat_interval = 24h;
+  return plan;
+}
+
+TEST(Receiver, ThatClaimsLostEntriesStopsNoLogThatItHadConfirmed) {
+  Scenario scenario(QuietPair());
+  scenario.AwaitWatermark(scenario.Write());
+  scenario.RunFor(1s);
+  Overstate(scenario);
+  scenario.RunFor(30s);
+  EXPECT_TRUE(scenario.TryOnce(scenario.primary(), Scenario::Request::kBlindWrite).ok());
+}
+
+// The primary cannot tell that from the truth, if its disks have forgotten the entries.
+TEST(OpenBug, AReceiverThatClaimsLostEntriesKeepsALogClosedAfterARestart) {
+  Scenario scenario(QuietPair());
+  scenario.AwaitWatermark(scenario.Write());
+  Overstate(scenario);
+  for (Node& node : scenario.primary().nodes()) {
+    node.machine.Crash();
+  }
+  scenario.primary().BootStopped();
+  scenario.RunFor(30s);
+  const bool is_served = scenario.primary().Owner(Scenario::kLog) != nullptr;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
 }
 
 }  // namespace
