@@ -704,3 +704,19 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [A doubt of `recover` outlasted the return of the true disks](recovers-doubt-outlasts-the-true-disks.md)
 - [A replaced primary confirmed in two ways through another peer](replaced-primary-confirms-through-another-peer.md)
 - [Scans ignore a slot map that a standby gave out](scans-ignore-a-standbys-slot-map.md)
+- [`accept-loss` succeeded beside another log's loss, and named no branch](accept-loss-passes-over-an-unreadable-log.md)
+- [A backup's follower kept an expired token](backup-follower-keeps-an-expired-token.md)
+- [A branch's scans and watches ignore moves](branch-scan-misses-keys.md)
+- [A node with a busy loop was marked down](busy-loop-passes-for-a-dead-node.md)
+- [etcd exited as soon as another program filled its disk](etcd-exits-on-a-full-disk.md)
+- [A failed move left a resting log with no ends in etcd](failed-move-leaves-a-rest-without-ends.md)
+- [After a restore of etcd, a former owner could move its rival's pointer](former-owner-moves-its-twins-pointer.md)
+- [A transaction of very many commands with no key stalled its node](keyless-commands-stall-a-node.md)
+- [A killed `recover` left every log closed](killed-recover-leaves-logs-closed.md)
+- [A node forgot lost watches beyond 16,384](lost-watches-are-dropped-when-many.md)
+- [Owners counted nodes where they meant blocks](owners-count-nodes-and-not-machines.md)
+- [`recover` failed for good if the pointers were large](recover-fails-on-large-pointers.md)
+- [`recover` waited for a dead node if etcd and two nodes died together](recover-waits-for-a-half-begun-directory.md)
+- [A reseed tells a log's readers of a drop that did not happen](reseed-tells-readers-of-a-false-drop.md)
+- [A site that was put back ignored a peer that was added later](site-that-was-put-back-ignores-a-later-peer.md)
+- [Small nodes refused to move values that they had stored](small-nodes-refuse-stored-values.md)

@@ -41,5 +41,5 @@ And that a reset after the reply to `EXEC` means that the reply was lost. A mode
 - The connection is closed cleanly, and its host also sends that shape unwatched.
 - Another transaction of the same kind takes the error, or the transaction watches the lost keys again but does not read them again.
 
-**Not built.** The new owner hears nothing if the watch's node dies while the one that keeps its copy is dead or silent. It may hear too late on a slow network, and it hears nothing from the other site or on a branch. A watch that was closed cleanly does not follow a later move.
+**Not built.** The new owner hears nothing if the watch's node dies while the one that keeps its copy is dead or silent. It may hear too late on a slow network, and it hears nothing from the other site. A watch that was closed cleanly does not follow a later move.
 To close those, each `WATCH` and each end of one would have to be an entry of the log, and for a promotion `WATCH` would have to wait for the standby.

@@ -83,6 +83,34 @@ def test_a_drill_beside_the_mirror(start_pair):
     assert holds(ClusterClient(create(run, "drill")), b"new ")
 
 
+def test_a_scan_of_a_branch_fails_with_an_outdated_slot_map(start_pair):
+    pair = start_pair(primary=3, dr=15, logs=15, link_rtt_ms=2)
+    pair.wait_mirrored()
+    addresses = create(lambda *args: pair.run("dr", *args), "drill")
+    leaving = pair.processes("dr", "node")[-1]
+
+    def owners_in_the_map():
+        with Connection(addresses[0]) as node:
+            return {f"{host.decode()}:{port}"
+                    for _, _, (host, port, *_) in node.call("CLUSTER", "SLOTS")}
+
+    def scan(address):
+        with Connection(address) as node:
+            try:
+                return node.call("SCAN", 0)
+            except ReplyError as error:
+                return str(error)
+
+    pair.kill(leaving["name"])
+    wait_until(lambda: len(owners_in_the_map()) == 14, "a map without that node")
+    staying = owners_in_the_map()
+    pair.start(leaving["name"])
+    wait_until(lambda: any("your slot map lacks" in scan(address) for address in staying),
+               "the outdated map to fail scans")
+    wait_until(lambda: len(owners_in_the_map()) == 15
+               and all(scan(address) == [b"0", []] for address in addresses), "the new map to pass")
+
+
 def test_the_example_runs_unchanged_on_a_branch(init_site, tmp_path):
     shape = ["--nodes", 3, "--code", "3x", "--logs", 2, "--secure"]
     dr = init_site("dr", "--role", "standby", *shape)

@@ -135,14 +135,12 @@ def test_a_scan_is_judged_by_the_slot_map_that_the_standby_gave(init_site, tmp_p
         ranges = call(sites.dr.processes("node")[0], "CLUSTER", "SLOTS")
         return 0 if isinstance(ranges, str) else len({owner[1] for _, _, owner in ranges})
 
-    def scan():
-        return call(staying[0], "SCAN", 0)
+    def scans():
+        return [call(node, "SCAN", 0) for node in staying]
 
     sites.east.kill(leaving["name"])
     wait_until(lambda: owners_in_the_standbys_map() == 3, "a map without that node")
     sites.east.start(leaving)
-    wait_until(lambda: len({log["owner"] for log in sites.east.status()["logs"]} - {None}) == 4,
-               "its return")
-    wait_until(lambda: "your slot map lacks" in scan(), "the outdated map to fail scans")
-    wait_until(lambda: owners_in_the_standbys_map() == 4, "the whole map")
-    wait_until(lambda: scan() == [b"0", []], "the whole map to pass")
+    wait_until(lambda: "your slot map lacks" in str(scans()), "the outdated map to fail scans")
+    wait_until(lambda: owners_in_the_standbys_map() == 4 and scans() == 3 * [[b"0", []]],
+               "the whole map to pass")

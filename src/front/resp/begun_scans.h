@@ -37,7 +37,7 @@ class BegunScans {
 
   explicit BegunScans(LogRouter& router) : router_(router) {}
 
-  // Until then, and on a branch's port, no scan counts as overtaken.
+  // Until then, no scan counts as overtaken.
   void Connect(Ask ask) { ask_ = std::move(ask); }
   ScanHistory History() const;
   // Takes up the history of this node's last process. Of several copies, the latest counts.

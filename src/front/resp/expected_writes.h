@@ -21,7 +21,7 @@ class ExpectedWrites {
 
   static uint64_t NameOf(uint64_t sender, uint32_t key_sum) { return sender ^ key_sum; }
 
-  // Until then, and on a branch's port, no owner is told.
+  // Until then, no owner is told.
   void Connect(Send send) { send_ = std::move(send); }
   bool is_connected() const { return send_ != nullptr; }
   // Tries each owner once.

@@ -1,5 +1,7 @@
 #include "front/resp/fellow_ports.h"
 
+#include "front/resp/node.h"
+
 namespace harbor::resp {
 namespace {
 
@@ -9,7 +11,8 @@ struct ListScans {
   static constexpr std::string_view kMethod = "clients.scans";
   using Reply = std::vector<ScanHistory>;
 
-  HARBOR_FIELDS();
+  FellowPorts::Branch branch;
+  HARBOR_FIELDS(branch);
 };
 
 struct ReadVisits {
@@ -17,7 +20,8 @@ struct ReadVisits {
   using Reply = LastVisits;
 
   uint64_t sender = 0;
-  HARBOR_FIELDS(sender);
+  FellowPorts::Branch branch;
+  HARBOR_FIELDS(sender, branch);
 };
 
 struct ExpectWrites {
@@ -28,7 +32,8 @@ struct ExpectWrites {
   static constexpr CallOptions kCall{Priority::kRead, 100ms};
 
   std::vector<uint64_t> writes;
-  HARBOR_FIELDS(writes);
+  FellowPorts::Branch branch;
+  HARBOR_FIELDS(writes, branch);
 };
 
 struct NoteLostWatches {
@@ -36,7 +41,8 @@ struct NoteLostWatches {
   using Reply = Empty;
 
   std::vector<LostWatch> watches;
-  HARBOR_FIELDS(watches);
+  FellowPorts::Branch branch;
+  HARBOR_FIELDS(watches, branch);
 };
 
 Task<ListScans::Reply> HistoriesAt(const Node& node) {
@@ -45,9 +51,10 @@ Task<ListScans::Reply> HistoriesAt(const Node& node) {
   co_return histories;
 }
 
-Task<ListScans::Reply> AskForHistories(const Node& node, Cluster& cluster, NodeId to) {
+Task<ListScans::Reply> AskForHistories(const Node& node, Cluster& cluster,
+                                       FellowPorts::Branch branch, NodeId to) {
   if (to == cluster.self()) co_return node.scan_copies.OfFormerOwners();
-  co_return co_await cluster.Call(to, ListScans{}, kCall);
+  co_return co_await cluster.Call(to, ListScans{branch}, kCall);
 }
 
 Task<LastVisits> VisitsAt(const Node& node, ReadVisits request) {
@@ -85,32 +92,58 @@ Task<Empty> ReceiveScans(ScanCopies& copies, CopyScans request) {
 
 }  // namespace
 
-void ConnectFellowPorts(Node& node, Cluster& cluster, RpcServer& server) {
-  server.Handle<ListScans>([&node](ListScans) { return HistoriesAt(node); });
-  node.begun_scans.Connect(std::bind_front(AskForHistories, std::cref(node), std::ref(cluster)));
-  server.Handle<ReadVisits>(std::bind_front(VisitsAt, std::cref(node)));
-  node.map_readers.Connect([&cluster](NodeId to, uint64_t sender) {
-    return cluster.Call(to, ReadVisits{sender}, kCall);
+FellowPorts::FellowPorts(Cluster& cluster, RpcServer& server) : cluster_(cluster) {
+  server.Handle<ListScans>([this](ListScans asked) { return HistoriesAt(PortOf(asked.branch)); });
+  server.Handle<ReadVisits>(
+      [this](ReadVisits asked) { return VisitsAt(PortOf(asked.branch), asked); });
+  server.Handle<NoteMapReads>([this](NoteMapReads told) {
+    return NoteReads(PortOf(std::nullopt).map_readers, std::move(told));
   });
-  server.Handle<NoteMapReads>(std::bind_front(NoteReads, std::ref(node.map_readers)));
-  node.map_read_relay.Connect([&cluster](const ReportMapReads& report) {
+  server.Handle<ExpectWrites>([this](const ExpectWrites& told) {
+    return ExpectAll(PortOf(told.branch).expected_writes, told);
+  });
+  server.Handle<NoteLostWatches>([this](const NoteLostWatches& told) {
+    return NoteAll(PortOf(told.branch).jobs->lost_watches, told);
+  });
+  server.Handle<CopyScans>([this](const CopyScans& copy) {
+    return ReceiveScans(PortOf(copy.branch).scan_copies, copy);
+  });
+  server.Handle<CopyWatches>(
+      [this](const CopyWatches& copy) { return KeepAll(PortOf(copy.branch).watch_copies, copy); });
+}
+
+void FellowPorts::Connect(Node& node, Branch branch) {
+  ports_[branch] = &node;
+  const auto send = [&cluster = cluster_, branch](NodeId to, auto request,
+                                                  CallOptions call = kCall) {
+    request.branch = branch;
+    return cluster.Call(to, request, call);
+  };
+  node.begun_scans.Connect(
+      std::bind_front(AskForHistories, std::cref(node), std::ref(cluster_), branch));
+  node.map_readers.Connect(
+      [send](NodeId to, uint64_t sender) { return send(to, ReadVisits{sender}); });
+  node.map_read_relay.Connect([&cluster = cluster_](const ReportMapReads& report) {
     return cluster.Call(cluster.self(), report, kCall);
   });
-  server.Handle<ExpectWrites>(std::bind_front(ExpectAll, std::ref(node.expected_writes)));
-  node.expected_writes.Connect([&cluster](NodeId to, const std::vector<uint64_t>& writes) {
-    return cluster.Call(to, ExpectWrites{writes}, ExpectWrites::kCall);
+  node.expected_writes.Connect([send](NodeId to, const std::vector<uint64_t>& writes) {
+    return send(to, ExpectWrites{writes}, ExpectWrites::kCall);
   });
-  server.Handle<NoteLostWatches>(std::bind_front(NoteAll, std::ref(node.jobs->lost_watches)));
-  node.watch_relay.Connect([&cluster](NodeId to, const std::vector<LostWatch>& watches) {
-    return cluster.Call(to, NoteLostWatches{watches}, kCall);
+  node.watch_relay.Connect([send](NodeId to, const std::vector<LostWatch>& watches) {
+    return send(to, NoteLostWatches{watches});
   });
-  const auto send = [&cluster](NodeId to, const auto& request) {
-    return cluster.Call(to, request, kCall);
-  };
-  server.Handle<CopyScans>(std::bind_front(ReceiveScans, std::ref(node.scan_copies)));
   node.scan_copies.Connect(send);
-  server.Handle<CopyWatches>(std::bind_front(KeepAll, std::ref(node.watch_copies)));
   node.watch_copies.Connect(send);
+}
+
+void FellowPorts::Disconnect(const Node& node) {
+  std::erase_if(ports_, [&node](const auto& port) { return port.second == &node; });
+}
+
+Node& FellowPorts::PortOf(Branch branch) const {
+  const auto port = ports_.find(branch);
+  if (port == ports_.end()) Fail(Fault::kUnavailable, "that client port is not open");
+  return *port->second;
 }
 
 }  // namespace harbor::resp

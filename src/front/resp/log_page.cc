@@ -187,8 +187,9 @@ Task<> ReplyLogPage(std::shared_ptr<ServedLog> log, LogPage page, ListedTerms& l
   const Position last = co_await log->ConfirmLast();
   const Position previous = page.skip > 0U ? from : from - 1;
   // A standby may only lag. If it has forked, that shows once it gets there.
-  if (page.after && previous > last && log->settings().TakesEntries()) {
-    ReplyToken(*page.after, reply);
+  const bool awaits_seed = last == 0 && !log->settings().TakesWrites();
+  if (previous > last && (awaits_seed || (page.after && log->settings().TakesEntries()))) {
+    if (page.after) ReplyToken(*page.after, reply);
     co_return reply.Array(0);
   }
   const TermId term = log->TermAt(previous);

@@ -64,6 +64,13 @@ TEST_F(LogPageTest, ATokenStopsAReaderAtAForkOnAnyConnection) {
   EXPECT_EQ(Read("4 9 AFTER d4"), "*2 $2 d4 *0") << "a standby may only lag";
 }
 
+TEST_F(LogPageTest, ALogThatWasEmptiedForASeedHasDroppedNothing) {
+  router.settings().role = Role::kDeposed;
+  EXPECT_EQ(Read("4 9 AFTER d4"), "*2 $2 d4 *0");
+  router.settings().role = Role::kPrimary;
+  EXPECT_THAT(Read("4 9 AFTER d4"), StartsWith("-ERR the log has gone back"));
+}
+
 TEST_F(LogPageTest, EndsBeforeTheEntryThatWouldPassTheLimit) {
   const std::vector<std::vector<std::string>> entries = {Write(20), Write(20), Write(200)};
   EXPECT_EQ(KeysIn(Read("1 10")), entries[0]);

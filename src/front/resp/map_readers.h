@@ -29,7 +29,7 @@ class MapReaders {
 
   explicit MapReaders(LogRouter& router) : router_(router) {}
 
-  // Until then, and on a branch's port, every map passes.
+  // Until then, every map passes.
   void Connect(Ask ask) { ask_ = std::move(ask); }
   void NoteNewView() { owners_.reset(); }
   // A log has left this node.

@@ -11,7 +11,8 @@ struct CopyScans {
 
   Process of;
   ScanHistory history;
-  HARBOR_FIELDS(of, history);
+  std::optional<uint32_t> branch;
+  HARBOR_FIELDS(of, history, branch);
 };
 
 // Restarts are what most often moves logs, so a node's history of scans must outlive its process.

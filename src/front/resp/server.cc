@@ -31,13 +31,15 @@ class Server final : public RespServer {
   }
 
   ~Server() override {
+    if (fellows_ != nullptr) fellows_->Disconnect(node_);
     for (const auto& connection : Connections()) {
       connection->Close();
     }
   }
 
-  void ConnectFellowPorts(Cluster& cluster, RpcServer& server) override {
-    resp::ConnectFellowPorts(node_, cluster, server);
+  void Join(resp::FellowPorts& fellows, std::optional<uint32_t> branch) override {
+    fellows_ = &fellows;
+    fellows.Connect(node_, branch);
   }
 
   uint16_t port() const override { return port_; }
@@ -133,6 +135,7 @@ class Server final : public RespServer {
   }
 
   resp::Node node_;
+  resp::FellowPorts* fellows_ = nullptr;
   const TlsSource tls_;
   // Shared only so that its handler can tell that it has gone.
   std::shared_ptr<tcp::acceptor> acceptor_;

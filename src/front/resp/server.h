@@ -16,8 +16,9 @@ class context;
 
 namespace harbor {
 
-class Cluster;
-class RpcServer;
+namespace resp {
+class FellowPorts;
+}
 
 // A node's client port: the Redis Cluster protocol. Create, use and destroy it on the loop that
 // runs `io`. Destroying it closes every connection at once.
@@ -33,8 +34,8 @@ class RespServer {
                                             TlsSource tls = {});
   virtual ~RespServer() = default;
 
-  // As the function of that name. A branch's port does without.
-  virtual void ConnectFellowPorts(Cluster& cluster, RpcServer& server) = 0;
+  // `fellows` outlives the server. A branch's port gives that branch's number.
+  virtual void Join(resp::FellowPorts& fellows, std::optional<uint32_t> branch) = 0;
 
   virtual uint16_t port() const = 0;
   virtual const RespCounters& counters() const = 0;

@@ -13,7 +13,8 @@ struct CopyWatches {
   Incarnation incarnation{};
   bool whole = false;                     // They replace all earlier ones.
   std::map<uint64_t, LostWatch> changes;  // By copy. One that is settled has ended.
-  HARBOR_FIELDS(from, incarnation, whole, changes);
+  std::optional<uint32_t> branch;
+  HARBOR_FIELDS(from, incarnation, whole, changes, branch);
 };
 
 // A node that dies cannot report its clients' watches. So the next live node keeps a copy of them,
@@ -31,7 +32,7 @@ class WatchCopies {
 
   WatchCopies(LogRouter& router, LostWatches& lost) : router_(router), lost_(lost) {}
 
-  // Until then, and on a branch's port, nothing is copied.
+  // Until then, nothing is copied.
   void Connect(Send send);
   Copy Make(const LostWatch& watch);
   // Returns once the copies so far are kept. If the next node does not answer, it soon gives up:

@@ -12,7 +12,7 @@ class WatchRelay {
 
   WatchRelay(LogRouter& router, LostWatches& watches);
 
-  // Until then, and on a branch's port, watches stay on this node.
+  // Until then, watches stay on this node.
   void Connect(Tell tell) { tell_ = std::move(tell); }
   // Tries each owner once.
   Task<> TellOwners();

@@ -14,6 +14,7 @@
 #include "core/system/posix_disk.h"
 #include "core/system/tls_network.h"
 #include "front/config/tls_folder.h"
+#include "front/resp/fellow_ports.h"
 #include "front/resp/server.h"
 #include "front/server/allocator.h"
 #include "front/server/branch_ports.h"
@@ -134,7 +135,7 @@ class NodeProcess {
     client_options.find_primary = std::bind_front(&Core::FindPrimaryMap, core_.get());
     clients_ = RespServer::Listen(io_, JoinAddress(ip_, node_.client_port), core_->logs(),
                                   std::move(client_options), ClientTls());
-    clients_->ConnectFellowPorts(core_->cluster(), core_->server());
+    clients_->Join(fellow_ports_.emplace(core_->cluster(), core_->server()), std::nullopt);
     // They may have changed while the node waited for etcd.
     clients_->SetUsers(users_);
     branch_ports_.emplace(core_->logs(), core_->server(),
@@ -167,6 +168,7 @@ class NodeProcess {
     if (!last_users_.empty()) options.users = last_users_;
     const Address address = branch.AddressBeside(JoinAddress(ip_, node_.client_port));
     auto server = RespServer::Listen(io_, address, logs, std::move(options), ClientTls());
+    server->Join(fellow_ports_.value(), branch.number);
     server->SetUsers(users_);
     return server;
   }
@@ -234,6 +236,7 @@ class NodeProcess {
   EtcdStore etcd_;
   RocksEngineFactory engines_;
   std::unique_ptr<Core> core_;
+  std::optional<resp::FellowPorts> fellow_ports_;
   std::unique_ptr<RespServer> clients_;
   std::optional<BranchPorts> branch_ports_;
   std::unique_ptr<WebServer> web_;
