@@ -6,7 +6,7 @@
 
 **Cause** Only a request's first 8,192 rows are fetched before its turn. The rest were read one after another in the turn, and a short string counts as no element.
 
-**Fix** A request with more hints than that hands them all to its transaction. `HintsInParts` follows the reads through them, and about 2 MiB of rows are fetched side by side at a time. So it serves every command that has hints, and transactions.
+**Fix** A request with more hints than that hands them all to its transaction. `HintsInParts` follows the reads through them, and about 2 MiB of rows are fetched side by side at a time. So it serves every command that has hints, and transactions. A request with a script is left as it was, since the fetches would count against its time.
 The `SET` then waited 7.9 s. It waited 8.3 s beside a transaction of as many `DEL`s, and 7.8 s beside an `HDEL` of as many fields. The same keys took 6.7 s as 25 commands, so little more is to be had from the reads.
 
 **Cost** Such a request takes about 56 bytes more for each key while it runs.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "front/resp/read_hints.h"
 #include "testkit/fakes/session_fixture.h"
 
 namespace harbor::resp {
@@ -153,6 +154,13 @@ TEST_F(ColdTurns, ATransactionsKeysAreReadSideBySideBeneathItsOwnChanges) {
   RequestList list;
   list.Add(multi, 0, Protocol::kResp2);
   EXPECT_TRUE(RunCold(std::move(list)) == expected);
+}
+
+TEST_F(ColdTurns, AScriptIsNotChargedForKeysThatItMayNeverRead) {
+  RequestList list;
+  const Bytes count = std::to_string(kNames);
+  AddTo(list, WithNames({"EVAL", "return 1", count}, kNames, /*with_values=*/false));
+  EXPECT_TRUE(HintsOfLongRequest(list, list.requests().front()).empty());
 }
 
 // See journal/bugs/write-of-many-cold-keys-stops-a-log.md.

@@ -60,6 +60,8 @@ std::vector<ReadHint> HintsOfLongRequest(const RequestList& list,
   const auto commands = request.multi ? std::span(holder.requests()) : std::span(&request, 1);
   size_t args = 0;
   for (const RequestList::Request& one : commands) {
+    // A script may use few of its keys, and each fetch would count against its time.
+    if (one.command && one.command->keys.counted) return {};
     args += one.arg_count;
   }
   if (args <= Job::kMostHints) return {};
