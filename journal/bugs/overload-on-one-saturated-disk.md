@@ -9,7 +9,7 @@ In the simulator, all disks took the same 0.1 to 1 s for a sync, in four bursts 
 An idle fellow that had yet to notice a burst seemed quick. And an idle node still had the last burst among its samples, when busy fellows had forgotten it.
 
 **Fix** Every period adds a sample, which may say that nothing was timed. A fellow counts only if it has timed its disk in four of the last eight periods, and it starts to probe when a node that doubts its own disk asks.
-None of the five shapes then shunned a node. The benchmark was not run again, so it may have had other causes too.
+None of the five shapes then shunned a node. Fourteen real nodes on one file system, which was frozen in such bursts, were shunned 14 times before and never after, in one run each. The benchmark was not run again, so it may have had other causes too.
 
 **Cost** Among idle fellows, a slow disk is shunned about a second later. Each of them syncs four small probes a second while it is asked. The question has a new field, which 0.4.0 ignores.
 
