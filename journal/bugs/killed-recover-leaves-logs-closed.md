@@ -8,6 +8,7 @@
 
 **Fix** Before that, the command names three nodes as its deputies, and repeats it every 2 s. After 16 s of silence, the first runs the recovery itself, without `--force`. The others wait for 32 and 48 s.
 That is as safe as two overlapping commands. A command that fails dismisses its deputies, since its operator has been told.
+The first version let a deputy use its own file. That may be from before the nodes with the latest writes were added, so the command now hands over its list. `KilledRecover.IsFinishedWithTheNodesThatItsFileListed` failed before.
 
 **Options** Lowering the generation again is unsafe, since the command may only be paused. A node cannot act on its stored generation alone, which is also ahead of an etcd that was restored.
 

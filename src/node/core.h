@@ -27,7 +27,7 @@ struct Surroundings {
   // How many cores' worth of time the process may use, if that is limited.
   std::function<std::optional<double>()> cpu_quota = [] { return std::nullopt; };
   // See RecoveryDeputy.
-  std::function<Task<>()> recover;
+  std::function<Task<>(std::vector<Member>)> recover;
 };
 
 // A whole node but for its client and HTTP ports. Destroying it is a crash.

@@ -11,8 +11,7 @@ constexpr uint32_t kIntervalsPerPlace = 8;
 
 }  // namespace
 
-RecoveryDeputy::RecoveryDeputy(const Cluster& cluster, RpcServer& server,
-                               std::function<Task<>()> recover)
+RecoveryDeputy::RecoveryDeputy(const Cluster& cluster, RpcServer& server, Recover recover)
     : cluster_(cluster), recover_(std::move(recover)) {
   server.Handle<RecoveryNotice>([this](RecoveryNotice notice) {
     Hear(notice);
@@ -40,8 +39,8 @@ Task<> RecoveryDeputy::Run() {
     co_await Sleep(RecoveryNotice::kInterval);
     if (++silence_ < (latest_.place + 1) * kIntervalsPerPlace || !IsUnfinished()) continue;
     spdlog::warn("`harbor recover` has fallen silent, so this node finishes its work");
-    latest_ = {};
-    if (const Result<> ended = co_await Try(recover_()); !ended.ok()) {
+    const Result<> ended = co_await Try(recover_(std::exchange(latest_, {}).listed));
+    if (!ended.ok()) {
       spdlog::error("cannot finish the recovery: {}; run `harbor recover`", ended.error().what());
     }
   }

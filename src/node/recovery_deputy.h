@@ -16,13 +16,17 @@ struct RecoveryNotice {
   uint32_t generation = 0;  // That the command is about to begin.
   uint32_t place = 0;       // Of the callee among the deputies.
   bool has_failed = false;  // The operator has been told, so the deputies do nothing.
-  HARBOR_FIELDS(generation, place, has_failed);
+  // Those of the command's file. A deputy's own may lack the nodes that have the latest writes.
+  std::vector<Member> listed;
+  HARBOR_FIELDS(generation, place, has_failed, listed);
 };
 
 class RecoveryDeputy {
  public:
-  // `recover` does what the command does without `--force`.
-  RecoveryDeputy(const Cluster& cluster, RpcServer& server, std::function<Task<>()> recover);
+  // Does what the command does without `--force`.
+  using Recover = std::function<Task<>(std::vector<Member> listed)>;
+
+  RecoveryDeputy(const Cluster& cluster, RpcServer& server, Recover recover);
 
  private:
   void Hear(const RecoveryNotice& notice);
@@ -30,7 +34,7 @@ class RecoveryDeputy {
   Task<> Run();
 
   const Cluster& cluster_;
-  const std::function<Task<>()> recover_;
+  const Recover recover_;
   RecoveryNotice latest_;
   // In intervals, so that a node that was itself paused does not wake up and step in.
   uint32_t silence_ = 0;

@@ -6,7 +6,6 @@
 #include "cluster/members/landing_streams.h"
 #include "core/runtime/promise.h"
 #include "testkit/simulator/deployment.h"
-#include "testkit/simulator/operator.h"
 #include "testkit/simulator/watched_engines.h"
 
 namespace harbor::simulate {
@@ -263,9 +262,9 @@ Task<> Site::ServeAs(Node& node) {
   const auto cpu_time = [this] {
     return Now().time_since_epoch() * deployment_.plan().cpu_percent / 100;
   };
-  const auto recover = [this, &node] {
+  const auto recover = [this, &node](std::vector<Member> listed) {
     return RecoverAsDeputy(node.machine.network(), node.machine.meta(), OptionsFor(node).initial,
-                           ListedNodes(*this));
+                           std::move(listed));
   };
   std::unique_ptr<Core> core = co_await Core::Start(
       {machine.network(), machine.disk(), machine.meta(), engines, cpu_time,

@@ -31,7 +31,8 @@ constexpr size_t kMostDeputies = 3;
 // The nodes that finish the work if this command is killed. See node/recovery_deputy.h.
 class Deputies {
  public:
-  explicit Deputies(Network& network) : network_(network) {}
+  Deputies(Network& network, std::vector<Member> listed)
+      : network_(network), listed_(std::move(listed)) {}
 
   Task<> Appoint(std::vector<Callee> nodes, uint32_t generation) {
     nodes_ = std::move(nodes);
@@ -50,7 +51,8 @@ class Deputies {
   Task<> Tell(bool has_failed) {
     Gather<Empty> calls;
     for (uint32_t place = 0; place < nodes_.size(); ++place) {
-      calls.Add(place, network_.Call(nodes_[place], RecoveryNotice{generation_, place, has_failed},
+      const RecoveryNotice notice{generation_, place, has_failed, listed_};
+      calls.Add(place, network_.Call(nodes_[place], notice,
                                      {Priority::kCommit, RecoveryNotice::kInterval}));
     }
     while (co_await calls.Next()) {
@@ -65,6 +67,7 @@ class Deputies {
   }
 
   Network& network_;
+  const std::vector<Member> listed_;
   std::vector<Callee> nodes_;
   uint32_t generation_ = 0;
   Scope scope_;
@@ -535,7 +538,7 @@ Task<> ReplaceContents(MetaStore& meta, const View& before, Settings settings,
 }
 
 Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, bool force) {
-  Deputies deputies(site.network());
+  Deputies deputies(site.network(), nodes);
   auto recovery =
       co_await Try(RecoverAmongRivals(site, std::move(initial), std::move(nodes), force, deputies));
   if (!recovery.ok()) co_await deputies.Dismiss();

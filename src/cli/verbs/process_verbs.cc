@@ -33,11 +33,10 @@ class NodeVerb : public Verb {
     AsioLoop& loop = MainLoop();
     std::optional<ClockSkew> skew;
     if (!skew_file_.empty()) skew.emplace(loop, skew_file_);
-    RunNode(loop, config, name_, [&config](Network& network, MetaStore& meta) {
-      std::vector<Member> nodes;
-      std::ranges::transform(config.nodes, std::back_inserter(nodes), &NodeConfig::AsMember);
-      return RecoverAsDeputy(network, meta, config.core.initial, std::move(nodes));
-    });
+    RunNode(loop, config, name_,
+            [&config](Network& network, MetaStore& meta, std::vector<Member> nodes) {
+              return RecoverAsDeputy(network, meta, config.core.initial, std::move(nodes));
+            });
     return kExitSuccess;
   }
 

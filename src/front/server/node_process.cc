@@ -152,9 +152,9 @@ class NodeProcess {
 
  private:
   // Calls in this node's name would be refused by nodes that have been emptied.
-  Task<> RunAsCommand(RecoverCluster work) {
+  Task<> RunAsCommand(RecoverCluster work, std::vector<Member> listed) {
     TlsNetwork network(loop_, credentials_);
-    co_await work(network, etcd_);
+    co_await work(network, etcd_, std::move(listed));
   }
 
   Task<> UntilSignal() { co_await stop_.Wait(); }

@@ -1,6 +1,7 @@
 // Several operators run `recover` at once.
 
 #include "cli/operate/recover.h"
+#include "node/identity_messages.h"
 #include "storage/blocks/directory_listing.h"
 #include "testkit/simulator/command.h"
 #include "testkit/simulator/lost_etcd_fixture.h"
@@ -96,6 +97,29 @@ TEST_P(KilledRecover, LeavesNoLogClosedWhateverItsLastStep) {
     EXPECT_GE(scenario_->ReadAll(*site_), last);
   }
   scenario_->Finish();
+}
+
+// A deputy's own file may be from before the nodes with the latest writes were added.
+TEST_P(KilledRecover, IsFinishedWithTheNodesThatItsFileListed) {
+  Start(QuietSite({1, 2}, 4));
+  scenario_->Write();
+  std::vector<Member> listed = ListedNodes(*site_);
+  listed.push_back({.name = "added", .domain = "added", .address = "added"});
+  if (!GetParam()) site_->etcd().Wipe();
+  bool has_closed = false;
+  scenario_->intercept = [&](const Scenario::Message& message) {
+    has_closed |= message.method == RaiseGeneration::kMethod && message.reply != nullptr;
+    return Scenario::Fate{};
+  };
+  {
+    Gather<> command;
+    command.Add(0, user_->Recover(*site_, listed, GetParam()));
+    scenario_->Await("a raised generation", [&] { return has_closed; });
+  }
+  scenario_->intercept = nullptr;
+  ASSERT_EQ(site_->view().settings.generation, 0);
+  scenario_->Await("a deputy", [&] { return site_->view().settings.generation > 0; });
+  EXPECT_NE(site_->view().Find(NodeIdOf("added")), nullptr);
 }
 
 }  // namespace
