@@ -47,13 +47,19 @@ bool IsOfAnotherProcess(const Member& record, const Member& self) {
 }
 
 // After a restore, a node that stayed up may relay the record of this one's predecessor. It may
-// even mark that down in etcd, since revisions repeat. So this asks etcd, and counts only a live
-// record.
-Task<bool> HasLiveSuccessor(MetaStore& meta, const Member& self) {
-  View stored;
-  stored.Merge((co_await meta.Commit({.get = {MemberKey(self.name)}})).got.at(0));
+// even mark that down in etcd, since revisions repeat. So only a live record in etcd counts.
+bool HasLiveSuccessor(const View& stored, const Member& self) {
   const Member* record = stored.Find(self.id());
-  co_return (record != nullptr && record->up && IsOfAnotherProcess(*record, self));
+  return record != nullptr && record->up && IsOfAnotherProcess(*record, self);
+}
+
+Task<View> ReadSettingsAndRecord(MetaStore& meta, const Member& self) {
+  const auto outcome = co_await meta.Commit({.get = {SettingsKey(), MemberKey(self.name)}});
+  View stored;
+  for (const MetaStore::Record& record : outcome.got) {
+    stored.Merge(record);
+  }
+  co_return stored;
 }
 
 }  // namespace
@@ -200,10 +206,13 @@ Task<Address> Membership::AwaitSuccessor() {
     while (!IsOfAnotherProcess(record(), self_)) {
       co_await cluster_.changed().Wait();
     }
-    if (record().address != self_.address) co_return record().address;
-    auto has_successor = co_await Try(HasLiveSuccessor(cluster_.meta(), self_));
-    if (has_successor.ok()) {
-      if (*has_successor) co_return self_.address;
+    const Address address = record().address;
+    auto stored = co_await Try(ReadSettingsAndRecord(cluster_.meta(), self_));
+    // An etcd from before a `recover` may have a predecessor's record, at a higher revision.
+    const bool is_old = stored.ok() && stored->settings.generation < identity_->generation;
+    if (!is_old && address != self_.address) co_return address;
+    if (stored.ok()) {
+      if (!is_old && HasLiveSuccessor(*stored, self_)) co_return address;
       has_lost_record_ = IsOfAnotherProcess(record(), self_);
     }
     co_await Sleep(kSuccessorCheckInterval);

@@ -234,6 +234,29 @@ TEST_F(EtcdRestoredLive, ShowsInStatusThoughItsRevisionCaughtUpUnseen) {
   EXPECT_EQ(site_->view().Find(drained.id())->duty, Duty::kDraining);
 }
 
+// Its records of the nodes' earlier processes have higher revisions than any in the rebuilt etcd.
+TEST_F(EtcdRestoredLive, ToBeforeARecoverStopsNoNode) {
+  Start(QuietSite({1, 2}, 4));
+  scenario_->Write(3);
+  for (int i = 0; i < 1000; ++i) {
+    site_->etcd().Apply({.put = {{"other", ""}}});
+  }
+  CutPower(AllOf(*site_));
+  site_->BootStopped();
+  scenario_->Write(3);
+  const auto restore = site_->etcd().Backup();
+  LoseEtcdAnd({});
+  ASSERT_TRUE(TryToRecover().ok());
+  const Position last = scenario_->Write(3);
+  restore();
+  scenario_->RunFor(15s);
+  for (const Node& node : site_->nodes()) {
+    EXPECT_NE(node.core, nullptr) << node.name();
+  }
+  ASSERT_TRUE(TryToRecover(/*force=*/true).ok());
+  EXPECT_GE(scenario_->ReadAll(*site_), last);
+}
+
 struct FormerOwner {
   Result<Position> answer;  // Where it says that the log ends.
   Position acknowledged;    // By its heir.
