@@ -720,3 +720,13 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [A reseed tells a log's readers of a drop that did not happen](reseed-tells-readers-of-a-false-drop.md)
 - [A site that was put back ignored a peer that was added later](site-that-was-put-back-ignores-a-later-peer.md)
 - [Small nodes refused to move values that they had stored](small-nodes-refuse-stored-values.md)
+- [A receiver could stop its source's log (partly open)](a-receiver-stops-a-log.md)
+- [A backup lists times that a restore refuses (open)](backup-lists-times-that-it-refuses.md)
+- [Busy sites did not catch up after a restart](busy-sites-never-catch-up.md)
+- [An export from before a promotion named no filter](export-of-a-filtered-past-names-no-filter.md)
+- [A failover while a branch fills makes its keys expire early](failover-while-a-branch-fills-loses-its-time.md)
+- [A founder went on beside a silent node (partly open)](founder-goes-on-beside-a-silent-node.md)
+- [A receiver that rejoined never trimmed its log](rejoined-receiver-never-trims-its-log.md)
+- [A program that filled a disk slowly got the whole reserve](slow-filler-gets-the-whole-reserve.md)
+- [A standby was read short while its nodes started](standby-is-read-short-while-its-nodes-start.md)
+- [A landing stream kept its old level until it moved](stream-keeps-its-old-level.md)

@@ -276,7 +276,8 @@ void DirectoryState::AddTerm(const Term& term) {
 }
 
 void DirectoryState::DropTermsAfter(Position last) {
-  history.DropAfter(last);
+  // A branch has the term of its fork before it has been filled that far.
+  history.DropAfter(std::max(last, fork ? fork->position : 0));
   if (!widening || widening->at <= last) return;
   const Widening undone = *std::exchange(widening, {});
   origin.filter = undone.before;

@@ -652,6 +652,47 @@ TEST(Branches, LostDataOfOneStopsNeitherTheMirrorNorTheDrop) {
   drill.End();
 }
 
+bool Holds(Clocks& clocks, Site& site, LogId log, BytesView key) {
+  bool has = false;
+  const auto job = std::make_shared<FunctionJob>(
+      [&](Transaction& data) { has = data.Get(key).type != Transaction::Type::kNone; });
+  Node& owner = *site.Owner(log);
+  *clocks.Attempt(owner.machine.Call(Perform(owner, job, false, log)));
+  return has;
+}
+
+Task<> RunCreateAt(Site& site, WallMs date_ms, Command& command) {
+  harbor::Site& console = command.Open(site);
+  const BranchOrder order{"drill", co_await FindPastMoment(console, {date_ms})};
+  co_await OpenBranch(console, co_await MakeBranch(console, order));
+}
+
+TEST(Branches, KeepTheirMomentsTimeIfTheirOwnerDiesAtAnyStep) {
+  for (size_t step = 1;; ++step) {
+    Plan plan = MakePlan();
+    plan.options.open_log.retention = 1h;
+    Clocks clocks(plan);
+    Site& site = clocks.dr();
+    clocks.RunFor(5s);
+    clocks.SetFor(clocks.primary(), "lease", 30s);
+    clocks.RunFor(2s);
+    const WallMs moment = WallNow();
+    clocks.RunFor(40s);
+    Command command(std::bind_front(RunCreateAt, std::ref(site), moment), step);
+    clocks.RunUntil([&] { return command.suspended() || command.ended(); }, 60s);
+    if (command.ended()) break;
+    clocks.RunFor(200ms);
+    const View view = site.view();
+    if (Node* owner = site.Owner(AllLogs(view).back())) site.Boot(*owner);
+    command.Resume();
+    clocks.Await("the command's end", [&] { return command.ended(); });
+    ASSERT_TRUE(command.outcome().ok()) << command.outcome().error().what();
+    const LogId log = FindOpen(site.view())->LogFor(Clocks::kLog);
+    clocks.Await("the branch's owner", [&] { return site.Owner(log) != nullptr; });
+    EXPECT_TRUE(Holds(clocks, site, log, "lease")) << "step " << step;
+  }
+}
+
 TEST(Branches, TimeRunsOnFromTheMomentEvenIfNoEntryIsNearIt) {
   for (const char* name : {"dr", "primary"}) {
     Plan plan = MakePlan();
@@ -674,14 +715,7 @@ TEST(Branches, TimeRunsOnFromTheMomentEvenIfNoEntryIsNearIt) {
     const Branch branch = *clocks.Attempt(MakeBranch(console, order));
     *clocks.Attempt(OpenBranch(console, branch));
     const LogId log = branch.LogFor(Clocks::kLog);
-    const auto holds = [&](BytesView key) {
-      bool has = false;
-      const auto job = std::make_shared<FunctionJob>(
-          [&](Transaction& data) { has = data.Get(key).type != Transaction::Type::kNone; });
-      Node& owner = *site.Owner(log);
-      *clocks.Attempt(owner.machine.Call(Perform(owner, job, false, log)));
-      return has;
-    };
+    const auto holds = [&](BytesView key) { return Holds(clocks, site, log, key); };
     EXPECT_FALSE(holds("lock"));
     clocks.RunFor(38s);
     EXPECT_TRUE(holds("lease"));
