@@ -25,6 +25,7 @@ Each row is one run of `bench/start.py 56+28 --logs 600` on four cores, with the
 | With the fix | 73 s | 106 s | 59,000 | 58 |
 
 **What remains** With 400 ms added to every simulated message, a standby's logs do not open: a collection has a fixed 2 s, and includes the lander's proof. With 300 ms they do.
+We tried doubling that wait. The logs then opened even with 900 ms, but shipped no better, since a probe gives all of its collections 5 s. Few real logs met this limit, so it was left.
 
 **Test** `ManyLogs.ShipAfterARestartOfBusyNodesAndAskFewQuestions`, `ManyLogs.ThatGetNoEntriesFromABusySourceAskItFewQuestions` and `SlowSink.IsReachedThoughEachProbeTakesItSeconds`. All failed before.
 
