@@ -345,6 +345,9 @@ Task<Empty> WeighEvidence(OpenLog& open_log, OfferEvidence offer) {
   if (!is_heeded()) co_return {};
   const Position last = co_await open_log.ConfirmLast();
   if (!is_heeded() || !CanBeWeighed(state, last)) co_return {};
+  // With no term in common, the two may have parted at a loss that was accepted long ago.
+  const bool knows_fork = CommonPrefix(state.history, last, offer.own.history, offer.own.last) > 0;
+  if (state.accepted_end && !knows_fork) co_return {};
   Recollection best;
   KeepFurthest(best, offer.name, Scales(state, last).FromPeer(offer.own, /*only_source=*/false));
   co_await StopIfLost(open_log.context, std::move(best));

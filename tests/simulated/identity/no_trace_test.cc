@@ -4,6 +4,8 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "mirror/recollection.h"
+#include "testkit/simulator/lost_extents.h"
 #include "testkit/simulator/operator.h"
 #include "testkit/simulator/scenario.h"
 
@@ -26,44 +28,85 @@ std::function<void()> SnapshotOfDisks(Site& site) {
   };
 }
 
-// The primary is put back whole to before it had its peer. Yields whether it stops.
-bool StopsOnceItIsPutBackBesideALaterPeer(bool is_put_back) {
+Plan OneWayPair() {
   Plan plan = MakePlan();
   plan.sites[1].ships_to.clear();
-  Scenario scenario(plan);
-  Site& site = scenario.primary();
-  Operator user(scenario);
-  scenario.AwaitWatermark(scenario.Write());
-  EXPECT_TRUE(scenario.Attempt(user.RemovePeer(site, "dr")).ok());
-  scenario.Write();
-  scenario.RunFor(15s);
-  const auto put_back = SnapshotOfDisks(site);
-  const auto restore = site.etcd().Backup();
-  const Position kept = scenario.Status(site).last;
-  EXPECT_TRUE(scenario.Attempt(user.AddPeer(site, site.PeerFor("dr"))).ok());
-  scenario.AwaitWatermark(scenario.Write(3));
-  if (is_put_back) {
-    put_back();
-    restore();
-    site.ledger(kLog).AllowGoingBack();
-    site.ledger(kLog).Fork(Epoch{Raw(site.view().OwnerOf(kLog).epoch) + 1}, kept);
-    site.BootStopped();
-  } else {
-    EXPECT_TRUE(scenario.Attempt(user.RemovePeer(site, "dr")).ok());
-    scenario.Write();
+  return plan;
+}
+
+// The primary has a snapshot from a time when it had no peer.
+class LaterPeer : public testing::Test {
+ protected:
+  LaterPeer() {
+    scenario_.AwaitWatermark(scenario_.Write());
+    RemoveThePeer();
+    scenario_.RunFor(15s);
+    restore_disks_ = SnapshotOfDisks(site_);
+    restore_etcd_ = site_.etcd().Backup();
+    kept_ = scenario_.Status(site_).last;
+    EXPECT_TRUE(scenario_.Attempt(user_.AddPeer(site_, site_.PeerFor("dr"))).ok());
+    scenario_.AwaitWatermark(scenario_.Write(30));
   }
-  scenario.RunFor(20s);
-  const bool names_it = scenario.Describe().find("cluster dr knows of others") != std::string::npos;
-  EXPECT_EQ(names_it, site.Owner(kLog) == nullptr) << scenario.Describe();
-  return names_it;
+
+  void RemoveThePeer() {
+    EXPECT_TRUE(scenario_.Attempt(user_.RemovePeer(site_, "dr")).ok());
+    scenario_.Write();
+  }
+
+  void PutBack() {
+    restore_disks_();
+    restore_etcd_();
+    site_.ledger(kLog).AllowGoingBack();
+    site_.ledger(kLog).Fork(Epoch{Raw(site_.view().OwnerOf(kLog).epoch) + 1}, kept_);
+    site_.BootStopped();
+  }
+
+  bool StopsThePrimary() {
+    scenario_.RunFor(20s);
+    const std::string state = scenario_.Describe();
+    const bool is_named = state.find("cluster dr knows of others") != std::string::npos;
+    EXPECT_EQ(is_named, site_.Owner(kLog) == nullptr) << state;
+    return is_named;
+  }
+
+  Scenario scenario_{OneWayPair()};
+  Site& site_ = scenario_.primary();
+  Operator user_{scenario_};
+  std::function<void()> restore_disks_;
+  std::function<void()> restore_etcd_;
+  Position kept_ = 0;
+};
+
+TEST_F(LaterPeer, StopsAPrimaryThatWasPutBack) {
+  PutBack();
+  EXPECT_TRUE(StopsThePrimary());
 }
 
-TEST(LaterPeer, StopsAPrimaryThatWasPutBack) {
-  EXPECT_TRUE(StopsOnceItIsPutBackBesideALaterPeer(/*is_put_back=*/true));
+TEST_F(LaterPeer, StopsNoPrimaryThatHasRemovedIt) {
+  RemoveThePeer();
+  EXPECT_FALSE(StopsThePrimary());
 }
 
-TEST(LaterPeer, StopsNoPrimaryThatHasRemovedIt) {
-  EXPECT_FALSE(StopsOnceItIsPutBackBesideALaterPeer(/*is_put_back=*/false));
+TEST_F(LaterPeer, StopsNoPrimaryThatAcceptedTheLossThoughTheForkIsForgotten) {
+  std::optional<OfferEvidence> offer;
+  scenario_.intercept = [&](const Scenario::Message& message) {
+    if (message.method == OfferEvidence::kMethod) offer = Unpack<OfferEvidence>(message.request);
+    return Scenario::Fate{};
+  };
+  PutBack();
+  ASSERT_TRUE(StopsThePrimary());
+  ASSERT_TRUE(Accept(scenario_, site_, kLog, AcceptedLoss::kTail).ok());
+  scenario_.Write();
+  EXPECT_FALSE(StopsThePrimary());
+  scenario_.intercept = nullptr;
+
+  // As after hundreds of handoffs, it remembers only a term that the primary never had.
+  std::vector<Term>& terms = offer.value().own.history.terms;
+  terms = {terms.back()};
+  terms[0].first = offer->own.last;
+  terms[0].id = TermId{1};
+  EXPECT_TRUE(scenario_.Attempt(site_.CallOwner(kLog, *offer)).ok());
+  EXPECT_FALSE(StopsThePrimary());
 }
 
 TEST(OpenBug, AnOldPrimaryThatIsCutOffGoesOnTakingWrites) {
