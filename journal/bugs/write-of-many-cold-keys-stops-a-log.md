@@ -9,9 +9,9 @@
 **Fix** A request with more hints than that hands them all to its transaction. `HintsInParts` follows the reads through them, and about 2 MiB of rows are fetched side by side at a time. So it serves every command that has hints, and transactions. A request with a script is left as it was, since the fetches would count against its time.
 The `SET` then waited 7.9 s. It waited 8.3 s beside a transaction of as many `DEL`s, and 7.8 s beside an `HDEL` of as many fields. The same keys took 6.7 s as 25 commands, so little more is to be had from the reads.
 
-**Cost** Such a request takes about 56 bytes more for each key while it runs.
+**Cost** Such a request takes about 56 bytes more for each key while it runs, and about a microsecond more for each key that needed no read. A million keys took a node of 256 MiB from 225 to 272, and a test of its memory failed. Keeping only the first 262,144 hints still gave up to 257. So a request of over 524,288 arguments is left as it was.
 
-**Left** The log still waits for those reads, and a command may name a million keys. These were considered, by reasoning only:
+**Left** The log still waits for those reads, and the very longest requests still read one by one. These were considered, by reasoning only:
 
 - Fetching all rows before the turn. They would have taken 100 MB of that node's 128 MiB.
 - Fetching only whether each key exists. That serves `DEL` and few others, and a row without its value could give a wrong answer.

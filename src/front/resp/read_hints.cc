@@ -8,6 +8,9 @@
 namespace harbor::resp {
 namespace {
 
+// Nobody is charged for the hints, and a longer request takes all that a small node has by itself.
+constexpr size_t kMostArgsWithHints = 1 << 19;
+
 bool ListsFields(const Command& command) {
   constexpr std::array<std::string_view, 6> kNames = {"rename", "renamenx", "hgetall",
                                                       "hkeys",  "hvals",    "hscan"};
@@ -64,7 +67,7 @@ std::vector<ReadHint> HintsOfLongRequest(const RequestList& list,
     if (one.command && one.command->keys.counted) return {};
     args += one.arg_count;
   }
-  if (args <= Job::kMostHints) return {};
+  if (args <= Job::kMostHints || args > kMostArgsWithHints) return {};
   std::vector<ReadHint> hints;
   hints.reserve(args);  // Pages that stay unused take no memory.
   std::vector<BytesView> scratch;
