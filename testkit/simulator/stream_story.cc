@@ -24,6 +24,7 @@ Plan StreamStory::DrawPlan(sim::Rng& rng) {
   primary.nodes = primary.code.width() + (is_large ? rng.Between(15, 25) : rng.Between(2, 6));
   plan.logs = rng.OneOf({1, 1, 2});
   LogOptions& open_log = plan.options.open_log;
+  open_log.landing_bytes = LogOptions{}.landing_bytes;  // Whatever the environment says.
   open_log.store_interval = rng.OneOf<Duration>({3s, 15s, 15s});
   open_log.heartbeat_interval = rng.OneOf<Duration>({1s, 24h, 24h, 24h});
   open_log.extent_bytes = rng.OneOf<size_t>({16 * kKiB, kMiB});

@@ -198,7 +198,7 @@ TEST(LostTail, AStandbyCatchesUpBeforeItIsReadIfItsSourceForgotTheWatermark) {
   for (uint64_t seed = 1; seed <= 5; ++seed) {
     Scenario scenario(QuietPair(), seed);
     const Position last = LoseMirroredEntries(scenario, scenario.dr());
-    scenario.monitor().ExcuseWatermarks(true);
+    scenario.monitor().AllowGoingBack(scenario.dr());
     scenario.dr().ledger(kLog).AllowGoingBack();
     Restart(scenario.primary());
     EXPECT_TRUE(ExpectNoReadBelow(scenario, scenario.dr(), last));
@@ -215,7 +215,6 @@ bool IsReadShortBesideItsSource(bool moves, Duration wait, uint64_t seed) {
   Scenario scenario(QuietPair(), seed);
   Site& dr = scenario.dr();
   const Position last = LoseMirroredEntries(scenario, dr);
-  scenario.monitor().ExcuseWatermarks(true);
   dr.ledger(kLog).AllowGoingBack();
   scenario.intercept = OnlyQuestionsCross;
   Restart(scenario.primary());
@@ -244,7 +243,7 @@ TEST(LostTail, AStandbyIsNotReadShortIfItsNodesStartOneByOne) {
     const Position last = LoseMirroredEntries(scenario, dr);
     Node& late = dr.nodes().back();
     late.machine.Crash();
-    scenario.monitor().ExcuseWatermarks(true);
+    scenario.monitor().AllowGoingBack(dr);
     dr.ledger(kLog).AllowGoingBack();
     scenario.intercept = OnlyQuestionsCross;
     Restart(scenario.primary());

@@ -158,7 +158,6 @@ TEST_F(Confirmation, NoneIsShownOnceTheLossIsAccepted) {
   scenario_.RunFor(1s);
   is_cut = false;
   ASSERT_NE(scenario_.Watermark(), std::nullopt);
-  scenario_.monitor().ExcuseWatermarks(true);
   dr_.ledger(kLog).AllowGoingBack();
   const Callee heir = AnyoneAt(dr_.node(dr_.view().OwnerOf(kLog).node).machine.address());
   const AcceptLoss accept{kLog, lost.epoch, AcceptedLoss::kWholeLog};
@@ -167,7 +166,7 @@ TEST_F(Confirmation, NoneIsShownOnceTheLossIsAccepted) {
 }
 
 TEST_F(Confirmation, AStandbyThatIsGettingLostEntriesAgainNeedsForce) {
-  scenario_.monitor().ExcuseWatermarks(true);
+  scenario_.monitor().AllowGoingBack(dr_);
   dr_.ledger(kLog).AllowGoingBack();
   const auto objection = [this] {
     Console console(dr_);
@@ -201,7 +200,6 @@ class ConfirmationByTwo : public Confirmation {
 };
 
 TEST_F(ConfirmationByTwo, OneThatAcceptsALossWhileCutOffNeedsForce) {
-  scenario_.monitor().ExcuseWatermarks(true);
   dr_.ledger(kLog).AllowGoingBack();
   dr_.Boot(scenario_.Owner(dr_));
   const Position confirmed = scenario_.Write();
@@ -227,7 +225,7 @@ class OpenBugOfConfirmation : public Confirmation {
 };
 
 TEST_F(OpenBugOfConfirmation, AStandbyThatIsGettingLostEntriesAgainNeedsNoForceBeforeFinalizing) {
-  scenario_.monitor().ExcuseWatermarks(true);
+  scenario_.monitor().AllowGoingBack(dr_);
   dr_.ledger(kLog).AllowGoingBack();
   dr_.Boot(scenario_.Owner(dr_));
   const Position confirmed = scenario_.Write();
@@ -271,7 +269,7 @@ TEST_F(Confirmation, NoneComesBeyondWhatALandingStreamHasLost) {
   scenario_.RunFor(1s);
   const LogStatus lost = LoseEndOf(kFirstStream);
   scenario_.intercept = nullptr;
-  scenario_.monitor().ExcuseWatermarks(true);
+  scenario_.monitor().AllowGoingBack(dr_);
   dr_.ledger(kLog).AllowGoingBack();
   scenario_.RunFor(300ms);
   const Position meanwhile = scenario_.Write();
@@ -307,7 +305,7 @@ TEST_F(Confirmation, LandersAloneAreNotBelievedForLong) {
 
 // No fault is known that does this unnoticed, so a lander's answer is forged.
 TEST_F(Confirmation, AGapThatNobodyReportsIsFoundAndFilled) {
-  scenario_.monitor().ExcuseWatermarks(true);
+  scenario_.monitor().AllowGoingBack(dr_);
   const Position missing = scenario_.Status(primary_).last + 1;
   scenario_.intercept = [missing](const Message& message) {
     if (message.method == Collect::kMethod && message.reply != nullptr && message.reply->ok()) {
@@ -336,7 +334,7 @@ TEST_F(Confirmation, NoneComesFromACopyThatCannotBeRead) {
 }
 
 TEST_F(Confirmation, AnotherClusterOfThePeersNameGetsNothingUntilItIsNamed) {
-  scenario_.monitor().ExcuseWatermarks(true);
+  scenario_.monitor().AllowGoingBack(dr_);
   dr_.ledger(kLog).AllowGoingBack();
   for (Node& node : dr_.nodes()) {
     node.machine.LosePower();
