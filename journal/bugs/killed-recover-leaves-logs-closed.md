@@ -9,6 +9,7 @@
 **Fix** Before that, the command names three nodes as its deputies, and repeats it every 2 s. After 16 s of silence, the first runs the recovery itself, without `--force`. The others wait for 32 and 48 s.
 That is as safe as two overlapping commands. A command that fails dismisses its deputies, since its operator has been told.
 The first version let a deputy use its own file. That may be from before the nodes with the latest writes were added, so the command now hands over its list. `KilledRecover.IsFinishedWithTheNodesThatItsFileListed` failed before.
+It also took the file's first three nodes. A model that attacked it found that those can share a machine with each other and with the command. They are now on different machines, and spread over failure domains. `Machines.ARecoverIsFinishedThoughTwoRestartAsItIsKilled` failed before.
 
 **Options** Lowering the generation again is unsafe, since the command may only be paused. A node cannot act on its stored generation alone, which is also ahead of an etcd that was restored.
 

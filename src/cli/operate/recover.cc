@@ -36,7 +36,6 @@ class Deputies {
 
   Task<> Appoint(std::vector<Callee> nodes, uint32_t generation) {
     nodes_ = std::move(nodes);
-    nodes_.resize(std::min(nodes_.size(), kMostDeputies));
     generation_ = generation;
     if (scope_.size() == 0) scope_.Spawn(KeepTelling());
     co_await Tell(/*has_failed=*/false);
@@ -73,15 +72,24 @@ class Deputies {
   Scope scope_;
 };
 
-std::vector<Callee> NodesOf(ClusterId cluster, const std::vector<Member>& live,
-                            const std::vector<Member>& emptied) {
-  std::vector<Callee> nodes;
-  for (const Member& node : live) {
-    if (std::ranges::count(emptied, node.name, &Member::name) == 0) {
-      nodes.push_back(CalleeFor(cluster, node));
+// On different machines, and in different failure domains as far as there are any.
+std::vector<Callee> ChooseDeputies(ClusterId cluster, const std::vector<Member>& live,
+                                   const std::vector<Member>& emptied) {
+  std::vector<Callee> deputies;
+  std::set<std::string> unfit;
+  for (const Member& node : emptied) {
+    unfit.insert(node.name);
+  }
+  StripeRoom room;
+  for (size_t per_domain = 1; per_domain <= kMostDeputies; ++per_domain) {
+    for (const Member& node : live) {
+      if (deputies.size() == kMostDeputies) return deputies;
+      if (unfit.contains(node.name) || !room.TryToAdd(node, per_domain)) continue;
+      unfit.insert(node.name);
+      deputies.push_back(CalleeFor(cluster, node));
     }
   }
-  return nodes;
+  return deputies;
 }
 
 // Moves the nodes whose call failed to `missing`.
@@ -418,7 +426,7 @@ Task<Recovery> RecoverOnce(Site& site, const View& before, bool damaged, Setting
 
   // After this no earlier owner can commit or delete anything, so the blocks stand still.
   generation = std::max(generation, before.settings.generation) + 1;
-  co_await deputies.Appoint(NodesOf(cluster, live, emptied), generation);
+  co_await deputies.Appoint(ChooseDeputies(cluster, live, emptied), generation);
   KeepAnswering(live,
                 co_await site.CallEach(live, RaiseGeneration{cluster, generation}, kAnyCluster),
                 missing);

@@ -1,5 +1,6 @@
 // Machines that run a node for each disk.
 
+#include "storage/blocks/directory_listing.h"
 #include "testkit/simulator/lost_etcd_fixture.h"
 #include "testkit/simulator/run.h"
 
@@ -142,6 +143,30 @@ TEST_F(Machines, RecoverDoesWithoutMOfThemButNoMore) {
     EXPECT_EQ(site_->view().Find(node->id())->machine, site_->MachineOf(*node));
   }
   scenario_->Finish();
+}
+
+TEST_F(Machines, ARecoverIsFinishedThoughTwoRestartAsItIsKilled) {
+  Start(SiteOfMachines({1, 2}, 4));
+  const Position last = scenario_->Write(5);
+  std::vector<Member> listed = ListedNodes(*site_);
+  std::ranges::sort(listed, {}, &Member::machine);
+  bool has_closed = false;
+  scenario_->intercept = [&](const Scenario::Message& message) {
+    has_closed |= message.method == SummarizeCopies::kMethod;
+    return Scenario::Fate{};
+  };
+  {
+    Gather<> command;
+    command.Add(0, user_->Recover(*site_, listed, /*force=*/true));
+    scenario_->Await("closed logs", [&] { return has_closed; });
+  }
+  scenario_->intercept = nullptr;
+  for (const Member& node : std::span(listed).first(2 * kDisks)) {
+    site_->Boot(site_->node(node.id()));
+  }
+  scenario_->RunFor(1min);
+  ASSERT_GT(site_->view().settings.generation, 0);
+  EXPECT_GE(scenario_->ReadAll(*site_), last);
 }
 
 TEST_F(Machines, ANodeCannotChangeItsOwnEvenThroughRecover) {
