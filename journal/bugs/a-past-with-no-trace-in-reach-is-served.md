@@ -24,6 +24,9 @@ After `recover`, so does [one with only later blocks](repair-deletes-later-block
 No rule can do more if no peer answers. Take the moment of the snapshot, and let the power fail then, with the same nodes staying off. Every byte on the running machines is the same, and so is every answer.
 If at most m nodes are off, that site must come back by itself, and its primary must not wait for DR. Waiting for nodes that the file lists but that never joined fails in the same way.
 
+A node that has run since, but holds none of a log's later blocks, stops that log only until `recover --force`. A tester put back etcd and six of seven disks, and one log was then served short beside the seventh.
+That node had a landing stream's later history. But a stream frees a log's entries once they are stored, so it is no sure witness, and none was built.
+
 A peer that was added after the snapshot [is now heard too](site-that-was-put-back-ignores-a-later-peer.md).
 
 **Test** `test_etcd_and_a_disk_rolled_back_together_give_no_nil_while_the_others_are_off` is expected to fail. It removes the seal, as a stand-in for a disk's snapshot. `test_etcd_seal.py` has the same steps with copied files, and passes.

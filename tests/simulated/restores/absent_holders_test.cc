@@ -1,5 +1,6 @@
 // The nodes with a log's true directory are off, and etcd points to an earlier one.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/members/landing_streams.h"
@@ -319,6 +320,37 @@ TEST_F(AbsentHolders, AreGivenUpAfterARecoverWithAnEmptiedHolder) {
   scenario_->RunFor(5s);
   site_->SetDuty(*lost[1], Duty::kEvicted);
   EXPECT_GE(scenario_->ReadAll(*site_), last);
+}
+
+// Below full width a log cannot move its directory, and so cannot renew its roll call.
+bool IsReadAfterARecoverWithOneOfThreeOff(size_t restarts) {
+  Scenario scenario(QuietSite({1, 2}, 3));
+  Site& site = scenario.primary();
+  scenario.Write(3);
+  scenario.RunFor(15s);
+  site.nodes().back().machine.LosePower();
+  scenario.RunFor(20s);
+  for (size_t node = 0; node < restarts; ++node) {
+    site.Boot(site.nodes()[node]);
+    scenario.RunFor(20s);
+  }
+  EXPECT_NE(site.Owner(Scenario::kLog), nullptr);
+  site.etcd().Wipe();
+  scenario.RunFor(3s);
+  Operator user(scenario);
+  EXPECT_TRUE(scenario.Attempt(user.Recover(site, ListedNodes(site), /*force=*/false)).ok());
+  scenario.RunFor(20s);
+  return site.Owner(Scenario::kLog) != nullptr;
+}
+
+TEST(OneOfThreeOff, HoldsUpNoRecoverIfAnotherHasRunThroughout) {
+  EXPECT_TRUE(IsReadAfterARecoverWithOneOfThreeOff(/*restarts=*/0));
+  EXPECT_TRUE(IsReadAfterARecoverWithOneOfThreeOff(/*restarts=*/1));
+}
+
+TEST(OpenBug, RecoverWaitsForANodeThatWasOffWhileTheOtherTwoRestarted) {
+  const bool is_read = IsReadAfterARecoverWithOneOfThreeOff(/*restarts=*/2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_read), "is_read");
 }
 
 }  // namespace
