@@ -10,6 +10,6 @@
 
 **Test** `test_an_export_from_before_its_promotion_names_the_filter`, which failed before.
 
-**Left** `export --before-reseed` names no filter. A branch does not record its parent's, and the reseed has emptied that.
+**Left** `export --before-reseed` names no filter. A branch does not record its parent's, and the reseed has emptied that. `test_the_export_of_a_filtered_old_copy_names_the_filter` is expected to fail.
 
 **Cost** None.

@@ -2,6 +2,8 @@
 
 import os
 
+import pytest
+
 from harness import wait_until
 
 
@@ -18,3 +20,18 @@ def test_the_old_copy_can_be_exported_until_the_seed_is_whole(start_pair, tmp_pa
     pair.run("primary", "peer", "set", "dr", "--rate", "0")
     wait_until(lambda: "before-reseed" not in pair.run("dr", "branch", "list").stdout)
     pair.assert_holds("dr", {"payment": b"confirmed-before-the-reseed"})
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="a branch does not record its parent's filter")
+def test_the_export_of_a_filtered_old_copy_names_the_filter(init_site, tmp_path):
+    east, audit = (
+        init_site(name, "--role", role, "--code", "3x", "--nodes", 3, "--logs", 1).start_all()
+        for name, role in (("east", "primary"), ("audit", "standby")))
+    east.client().pipeline([("SET", f"pay:{i}", os.urandom(1 << 20)) for i in range(12)])
+    east.run("peer", "add", "audit", "--prefix", "pay:")
+    east.run("peer", "set", "audit", "--rate", "10kB/s")
+    audit.run("rejoin", "--from", "east", "--export", tmp_path / "lost", "--reseed")
+    said = audit.run("export", "--before-reseed", "--rdb", tmp_path / "old.rdb").stdout
+    if "filtered copy" not in said:
+        pytest.fail(said)

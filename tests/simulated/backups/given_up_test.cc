@@ -1,5 +1,7 @@
 // A primary that accepts a loss forks within its reign. Its backup follows the newer fork.
 
+#include <gtest/gtest-spi.h>
+
 #include "cli/backup/lost_rounds.h"
 #include "testkit/simulator/backup_fixture.h"
 #include "testkit/simulator/lost_extents.h"
@@ -115,6 +117,16 @@ TEST_P(GivenUpEntriesBySlowClocks, AreNotTakenForTheEnds) {
 TEST_P(GivenUpEntriesBySlowClocks, AreNotWhatAPruneKeeps) {
   PruneAfterRunsAtBothSites();
   ExpectNewForkRestored();
+}
+
+using OpenBugOfGivenUpEntries = GivenUpEntriesBySlowClocks;
+
+INSTANTIATE_TEST_SUITE_P(BeforeFinalizing, OpenBugOfGivenUpEntries, testing::Values(FormatLevel{2}));
+
+TEST_P(OpenBugOfGivenUpEntries, AStandbyThatKeepsThemIsNotRefused) {
+  run.Must(run.BackUpFrom(run.primary()));
+  const Result<> at_standby = run.Attempt(run.BackUp());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(at_standby.Is(Fault::kRefused)), "at_standby");
 }
 
 }  // namespace
