@@ -14,12 +14,20 @@ constexpr int64_t kDateNoiseMs = 100;
 
 SpellId NewSpell() { return SpellId{Random() | 1}; }
 
-Gap GapAfter(const Term& term, WallMs at_ms) {
+// The term's writer hears only its own peers. But a lead that was stored here shows how this site's
+// date compared with the term's, since a site's date keeps its distance from steady time at a boot.
+bool WasDeniedHere(const Term& term, const Leads& stored, const ClusterClock& site) {
+  const auto lead = std::ranges::find(stored.known, term.spell(), &Lead::spell);
+  return lead != stored.known.end() &&
+         !ClocksAgree(lead->ms - term.AheadOfDate(), site.DateLeadMs());
+}
+
+Gap GapAfter(const Term& term, WallMs at_ms, const Leads& stored, const ClusterClock& site) {
   return {.spell_before = term.spell(),
           .at_ms = at_ms,
           .ahead_of_date_ms = term.AheadOfDate() - term.gaps.date_lag_ms.value_or(0),
           .counted_ms = term.doubted_ms,
-          .date_was_denied = term.gaps.date_is_denied,
+          .date_was_denied = term.gaps.date_is_denied || WasDeniedHere(term, stored, site),
           .setback_ms = term.gaps.setback_ms};
 }
 
@@ -143,7 +151,7 @@ LogClock::Timing LogClock::Wanted() const {
         gap.ahead_of_date_ms += timing.AheadOfDate() - term.AheadOfDate();
       }
     } else if (!LeadOf(term.spell())) {
-      Gap gap = GapAfter(term, entries_.end().time_ms);
+      Gap gap = GapAfter(term, entries_.end().time_ms, directory_.state().leads, site());
       gap.seen_ms = site().Latest() + timing.lead_ms - gap.at_ms;
       timing.gaps.Add(gap, next_spell_, directory_.state().settings.level);
     }
@@ -292,7 +300,7 @@ LogTime LogClock::TimeForRead(Position position, WallMs now_ms, bool is_primary)
   time.ahead_of_date_ms = timing.AheadOfDate();
   time.date_behind_ms = DateBehindMs();
   if (timing.gaps.count() > term.gaps.count()) {
-    time.gaps.Add(GapAfter(term, now_ms), timing.gaps.spell);
+    time.gaps.Add(GapAfter(term, now_ms, directory_.state().leads, site()), timing.gaps.spell);
   }
   return time;
 }

@@ -121,7 +121,8 @@ TEST_P(GivenUpEntriesBySlowClocks, AreNotWhatAPruneKeeps) {
 
 using OpenBugOfGivenUpEntries = GivenUpEntriesBySlowClocks;
 
-INSTANTIATE_TEST_SUITE_P(BeforeFinalizing, OpenBugOfGivenUpEntries, testing::Values(FormatLevel{2}));
+INSTANTIATE_TEST_SUITE_P(BeforeFinalizing, OpenBugOfGivenUpEntries,
+                         testing::Values(FormatLevel{2}));
 
 TEST_P(OpenBugOfGivenUpEntries, AStandbyThatKeepsThemIsNotRefused) {
   run.Must(run.BackUpFrom(run.primary()));

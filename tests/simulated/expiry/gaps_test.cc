@@ -222,6 +222,28 @@ TEST(Gap, IsNotSettledByADateThatASilentPeerHadDeniedThoughAnotherAgrees) {
   }
 }
 
+TEST(Gap, IsSettledByDatesAtTheEndOfAChainOnlyIfItsClocksHadAgreed) {
+  for (const Duration skew : {Duration(0s), Duration(10h)}) {
+    Clocks clocks(TwoLogs(Topology::kChain));
+    Site& far = clocks.site("far");
+    Clocks::Skew(far, skew);
+    clocks.Restart(far, /*new_boot=*/true);
+    clocks.SetFor(clocks.primary(), "lease", 1h);
+    clocks.RunFor(20s);
+    for (Site& site : clocks.sites()) {
+      Clocks::Stop(site, /*new_boot=*/true);
+    }
+    far.BootStopped();
+    Operator user(clocks);
+    user.SetFarApart();
+    user.Complete("promote", [&] { return user.Promote(far, false); });
+    clocks.SetFor(far, "later", 1h);
+    EXPECT_EQ(clocks.SettleOutage(far).ok(), skew == 0s);
+    clocks.SetFor(far, "later", 1h);
+    EXPECT_TRUE(clocks.Keeps(far, "lease"));
+  }
+}
+
 TEST(Gap, IsNotBoundedByADateThatTheMachinesDeniedBeforeIt) {
   Clocks clocks(TwoLogs(Topology::kAlone));
   Site& site = clocks.primary();
