@@ -7,9 +7,10 @@
 **Cause** The command read the present filter, which a promotion removes.
 
 **Fix** It asks which keys the copy held at the chosen moment, as `restore` does.
+`export --before-reseed` named no filter either. A branch does not record its parent's, and the reseed empties the parent. So the reseed now notes it in etcd.
 
-**Test** `test_an_export_from_before_its_promotion_names_the_filter`, which failed before.
+**Test** `test_an_export_from_before_its_promotion_names_the_filter` and `test_the_export_of_a_filtered_old_copy_names_the_filter`. Both failed before.
 
-**Left** `export --before-reseed` names no filter. A branch does not record its parent's, and the reseed has emptied that. `test_the_export_of_a_filtered_old_copy_names_the_filter` is expected to fail.
+**Left** That note is made only from level 3 on, and is lost with etcd's contents.
 
-**Cost** None.
+**Cost** One key in etcd.

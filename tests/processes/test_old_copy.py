@@ -2,8 +2,6 @@
 
 import os
 
-import pytest
-
 from harness import wait_until
 
 
@@ -22,8 +20,6 @@ def test_the_old_copy_can_be_exported_until_the_seed_is_whole(start_pair, tmp_pa
     pair.assert_holds("dr", {"payment": b"confirmed-before-the-reseed"})
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="a branch does not record its parent's filter")
 def test_the_export_of_a_filtered_old_copy_names_the_filter(init_site, tmp_path):
     east, audit = (
         init_site(name, "--role", role, "--code", "3x", "--nodes", 3, "--logs", 1).start_all()
@@ -33,5 +29,4 @@ def test_the_export_of_a_filtered_old_copy_names_the_filter(init_site, tmp_path)
     east.run("peer", "set", "audit", "--rate", "10kB/s")
     audit.run("rejoin", "--from", "east", "--export", tmp_path / "lost", "--reseed")
     said = audit.run("export", "--before-reseed", "--rdb", tmp_path / "old.rdb").stdout
-    if "filtered copy" not in said:
-        pytest.fail(said)
+    assert "filtered copy" in said

@@ -6,12 +6,22 @@
 namespace harbor {
 namespace {
 
+// A branch does not record its parent's filter. So this has that, under the branch's number.
+constexpr char kFilterKey[] = "harbor/old_copy/filter";
+using FilterNote = std::map<uint32_t, Filter>;
+
 Task<> MakeOldCopy(Site& site, Reign source) {
-  BranchOrder order{std::string(kOldCopyBranch), EndsOf(co_await site.DescribeLogs())};
+  const std::vector<LogDescription> logs = co_await site.DescribeLogs();
+  BranchOrder order{std::string(kOldCopyBranch), EndsOf(logs)};
   co_await site.Refresh();
   RequireRoomForBranch(site);
   if (site.settings().level >= FormatLevel::kSafeguards) order.source_stamp = source.stamp;
-  co_await MakeBranch(site, std::move(order));
+  const Branch branch = co_await MakeBranch(site, std::move(order));
+  const auto filtered = std::ranges::find_if(
+      logs, [](const LogDescription& log) { return !log.origin.filter.prefixes.empty(); });
+  if (filtered == logs.end() || site.settings().level < FormatLevel::kSafeguards) co_return;
+  const FilterNote note = {{branch.number, filtered->origin.filter}};
+  co_await site.meta().Commit({.put = {{kFilterKey, PackMeta(note)}}});
 }
 
 // By log. Those that it has lost hold nothing, and so do all if there is no such copy.
@@ -72,6 +82,12 @@ Task<std::optional<std::string>> KeepOldCopy(Site& site, Reign source) {
   const Result<> made = co_await Try(MakeOldCopy(site, source));
   if (made.ok()) co_return std::nullopt;
   co_return made.error().what();
+}
+
+Task<Filter> FilterOfOldCopy(Site& site, uint32_t branch) {
+  const auto read = co_await site.meta().Commit({.get = {kFilterKey}});
+  if (read.got[0].value.empty()) co_return {};
+  co_return UnpackMeta<FilterNote>(read.got[0].value)[branch];
 }
 
 }  // namespace harbor

@@ -1,5 +1,6 @@
 #include "cli/operate/frozen_branch.h"
 #include "cli/operate/key_source.h"
+#include "cli/operate/old_copy.h"
 #include "cli/operate/one_moment.h"
 #include "cli/verbs/admin.h"
 #include "cli/verbs/filtered_copy.h"
@@ -59,7 +60,7 @@ class ExportVerb : public Verb {
     PastMoment moment;
     Filter held;
     if (before_reseed_) {
-      moment.date_ms = admin.Run(WriteOldCopy(admin.site(), file));
+      moment.date_ms = admin.Run(WriteOldCopy(admin.site(), file, held));
     } else {
       moment = admin.Run(ChooseMoment(admin.site(), time));
       held = admin.Run(FilterAt(admin.site(), moment));
@@ -85,12 +86,13 @@ class ExportVerb : public Verb {
   }
 
   // Yields its date.
-  Task<WallMs> WriteOldCopy(Site& site, rdb::FileWriter& file) {
+  Task<WallMs> WriteOldCopy(Site& site, rdb::FileWriter& file, Filter& held) {
     const Branches branches = site.settings().branches;
     const Branch* old = branches.Named(kOldCopyBranch);
     if (old == nullptr || old->stage != Branch::Stage::kFilling) {
       Fail(Fault::kNotFound, "{} has no copy from before a reseed", site.name());
     }
+    held = co_await FilterOfOldCopy(site, old->number);
     Progress progress("export");
     co_await WriteLogs(site, *old, file, progress);
     for (const LogStatus& log : co_await LogsOfBranch(site, *old)) {
