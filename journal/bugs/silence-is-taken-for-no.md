@@ -12,7 +12,7 @@
 | --- | --- |
 | Is etcd old? | A command asks for 30 s, and then fails without a change. `recover` no longer says that it is not needed. |
 | Did this log have more entries? | A takeover waits up to 8 s for a peer that has shown a sign of life, and otherwise goes on. Later questions double their patience, up to 8 s. |
-| Has a node been in another cluster? | A founder waits for one that hangs. [If its cluster has a peer or is a standby](founder-goes-on-beside-a-silent-node.md), it goes on after 15 s, and the watcher keeps asking. |
+| Has a node been in another cluster? | A founder waits for one that hangs. [If its cluster is a standby](founder-goes-on-beside-a-silent-node.md), it goes on after 15 s, and the watcher keeps asking. |
 | Is the primary alive? | See [the entry on `promote`](promote-takes-a-pause-for-death.md). |
 
 A takeover cannot wait for ever, since a standby must open without its primary.

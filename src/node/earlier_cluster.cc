@@ -12,7 +12,9 @@ namespace harbor {
 namespace {
 
 constexpr Duration kPatience = 1s;
-// A site that is rebuilt must be able to start without some machines. The watcher goes on asking.
+constexpr Duration kLongestPatience = 8s;
+// A standby that is rebuilt must be able to start without some machines. The watcher goes on
+// asking.
 constexpr Duration kLongestWait = 15s;
 constexpr Duration kLookInterval = 2s;
 // In a larger cluster each node asks a few, and all together still ask everyone.
@@ -31,7 +33,7 @@ std::optional<NodeIdentity> VeteranAmong(const Identities& identities, ClusterId
 // Asks those that have not joined, in id order from `first`, until one is a veteran. Leaves out
 // those where no node runs, since they will not answer before somebody starts them.
 Task<Identities> AskOutsiders(Network& network, const View& view, std::vector<Callee> listed,
-                              NodeId first) {
+                              NodeId first, Duration patience = kPatience) {
   const size_t most = listed.size() <= kAllAskedUpTo ? kAllAskedUpTo : kFewAsked;
   std::erase_if(listed, [&](const Callee& node) { return view.Find(node.party.node) != nullptr; });
   std::ranges::sort(listed, {},
@@ -41,7 +43,7 @@ Task<Identities> AskOutsiders(Network& network, const View& view, std::vector<Ca
   Gather<NodeIdentity> answers;
   for (size_t i = 0; i < listed.size(); ++i) {
     // The priority of pings and clocks, whose connections go to the next nodes too.
-    answers.Add(i, network.Call(listed[i], GetIdentity{}, {Priority::kCommit, kPatience}));
+    answers.Add(i, network.Call(listed[i], GetIdentity{}, {Priority::kCommit, patience}));
   }
   Identities identities;
   while (auto answer = co_await answers.Next()) {
@@ -57,13 +59,14 @@ Task<Identities> AskOutsiders(Network& network, const View& view, std::vector<Ca
 Task<> RequireNoEarlierCluster(Cluster& cluster, View view, std::vector<Callee> listed,
                                const Settings& initial, Instant since) {
   std::erase_if(listed, [&](const Callee& node) { return node.party.node == cluster.self(); });
+  // Or the busy nodes of a large start might never be heard.
+  const Duration patience = std::clamp((Now() - since) / 4, kPatience, kLongestPatience);
   // The same ones at each try, so that a node cannot get past a veteran by trying often.
   const Identities others =
-      co_await AskOutsiders(cluster.network(), view, std::move(listed), cluster.self());
+      co_await AskOutsiders(cluster.network(), view, std::move(listed), cluster.self(), patience);
   const auto veteran = VeteranAmong(others, view.settings.id);
-  const bool has_other_witness = initial.TakesEntries() || !initial.peers.empty();
   if (!veteran && !others.silent().empty() &&
-      (!has_other_witness || Now() < since + kLongestWait)) {
+      (!initial.TakesEntries() || Now() < since + kLongestWait)) {
     Fail(Fault::kUnavailable, "the node at {} has yet to say whether it has been in a cluster",
          *others.silent().begin());
   }

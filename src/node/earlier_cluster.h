@@ -8,8 +8,8 @@
 namespace harbor {
 
 // For a node with a new disk, before the cluster has any logs. Throws kUnavailable if a node of
-// `listed` has been in another cluster than etcd's, or if one hangs. A cluster whose `initial`
-// settings make it serve nothing without a peer's word waits only for a while after `since`.
+// `listed` has been in another cluster than etcd's, or if one hangs. A standby, by its `initial`
+// settings, serves only what it is sent. So it waits only for a while after `since`.
 Task<> RequireNoEarlierCluster(Cluster& cluster, View view, std::vector<Callee> listed,
                                const Settings& initial, Instant since);
 

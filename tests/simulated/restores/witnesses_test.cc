@@ -433,6 +433,28 @@ TEST(Founders, WithNoPeerWaitForNodesThatStaySilent) {
   EXPECT_FALSE(ServesBesideVeterans([](sim::Machine& machine) { machine.LosePower(); }));
 }
 
+TEST(Founders, WithAnEmptyPeerWaitForNodesThatStaySilent) {
+  Scenario scenario(MakePlan());
+  Site& site = scenario.primary();
+  scenario.Write(3);
+  const Nodes nodes = AllOf(site);
+  Nodes emptied = AllOf(scenario.dr());
+  emptied.insert(emptied.end(), nodes.begin(), nodes.begin() + 3);
+  CutPower(nodes);
+  CutPower(AllOf(scenario.dr()));
+  for (Node* node : emptied) {
+    node->machine.drive().Wipe();
+  }
+  site.etcd().Wipe();
+  scenario.dr().etcd().Wipe();
+  scenario.dr().BootStopped();
+  for (Node* node : std::span(nodes).first(3)) {
+    site.Boot(*node);
+  }
+  scenario.RunFor(1min);
+  EXPECT_TRUE(site.etcd().records().empty());
+}
+
 TEST(OpenBug, AClusterIsFoundedBesideNodesThatRefuseConnections) {
   const bool serves = ServesBesideVeterans([](sim::Machine& machine) { machine.Crash(); });
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(serves), "serves");
