@@ -24,6 +24,8 @@ Each row is one run of `bench/start.py 56+28 --logs 600` on four cores, with the
 | 31852918 | 96 s | 131 s | 498,000 | 1,635 |
 | With the fix | 73 s | 106 s | 59,000 | 58 |
 
+At full size, one run of 73046d4d on a busy machine first started in 168 s. Its restart ended after 202 s with DR caught up, which no earlier run had reached.
+
 **What remains** With 400 ms added to every simulated message, a standby's logs do not open: a collection has a fixed 2 s, and includes the lander's proof. With 300 ms they do.
 We tried doubling that wait. The logs then opened even with 900 ms, but shipped no better, since a probe gives all of its collections 5 s. Few real logs met this limit, so it was left.
 
