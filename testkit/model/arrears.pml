@@ -7,6 +7,7 @@
  *   NO_ARREARS   a source that knows no watermark vouches for the standby
  *   MUTE_HEIR    a source does not answer until its log is open, and the standby gives up
  *   UNSTORED     the standby's next owner does not know what is owed
+ *   NO_DOUBT     an open log goes on when a landing stream could not be sure of its end
  *
  * Not modelled: the program also ends the wait after a minute with no entry, which allows a short read.
  */
@@ -30,6 +31,13 @@ end:
   :: atomic { source_opens = true; has_watermark = false; inherited = written }
   :: atomic { source_opens -> source_opens = false }
   :: atomic { !has_restarted -> has_restarted = true; standby_opens = true }
+  /* A landing stream forgets a batch that the open log has not collected. */
+  :: atomic {
+       !standby_opens && held > 0 -> held--;
+#ifndef NO_DOUBT
+       standby_opens = true
+#endif
+     }
 #ifdef UNSTORED
   :: atomic { owed = 0 }
 #endif
@@ -43,7 +51,7 @@ end:
        :: true ->
           is_lost = held < (has_watermark -> watermark : stored);
 #ifndef NO_ARREARS
-          owed = (has_watermark -> 0 : inherited)
+          owed = (has_watermark || inherited < owed -> owed : inherited)
 #endif
        fi;
        standby_opens = is_lost

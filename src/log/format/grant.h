@@ -26,8 +26,8 @@ struct Grant {
   GrantId id;
   TermId term{};
   std::vector<LogId> streams;  // Empty if there is no grant.
-  // For each stream, an epoch before which none of its landers took a batch of it. Empty in the
-  // grants of 0.3.0.
+  // For each stream, the epoch up to which its mishaps do not count. No earlier lander had a batch
+  // of it, or a standby's heir has asked its source since. Empty in the grants of 0.3.0.
   std::vector<Epoch> since;
 
   bool is_own() const { return !streams.empty() && term == TermId{}; }

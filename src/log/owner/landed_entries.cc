@@ -6,6 +6,7 @@
 #include "core/runtime/racers.h"
 #include "core/runtime/ticks.h"
 #include "log/commit/node_tick.h"
+#include "log/takeover/landed_tail.h"
 #include "log/takeover/takeover.h"
 
 namespace harbor {
@@ -239,6 +240,11 @@ Task<bool> LandedEntries::CollectFrom(std::vector<LogId> streams, Round round) {
     }
     if (!answer->result.ok()) continue;
     Collected& collected = *answer->result;
+    // Only a takeover asks the source what it has confirmed. With too few nodes it might not end.
+    if (!grant().is_own() && MayLackConfirmed(grant(), streams[answer->tag], collected.mishaps) &&
+        !context_.LacksNodes()) {
+      CloseLog(Error(Fault::kNotOwner, "a landing stream could not be sure of its end"));
+    }
     ++answered;
     open += collected.open ? 1 : 0;
     requests_.NoteLander(streams[answer->tag], collected.context);

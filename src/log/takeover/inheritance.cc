@@ -93,7 +93,13 @@ Task<Look> LookFurther(LogContext& context, Intent intent, const AskPeers& ask_p
   if (is_own) look.streams = co_await CollectLanded(context, intent, search.found);
   if (search.has_directory) look.known = co_await Recall(search, look.streams, ask_peers);
   // Only now, since a source may still be landing entries.
-  if (!is_own) co_await CollectLanded(context, intent, search.found);
+  if (!is_own) {
+    const StreamsWord streams = co_await CollectLanded(context, intent, search.found);
+    if (search.vouched && !streams.vouched) {
+      look.known = co_await Recall(search, streams, ask_peers);
+      co_await CollectLanded(context, intent, search.found);
+    }
+  }
   context.steps.Note("streams");
   look.found = std::move(search.found);
   NoteArrears(look.found, look.known.possible);

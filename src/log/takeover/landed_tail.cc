@@ -26,6 +26,14 @@ void Weigh(StreamsWord& word, const Grant& grant, LogId stream, const Collected&
   }
 }
 
+// The next directory's grant is as if made since, so that no later heir has the same doubt.
+void TakeUpDoubt(StreamsWord& word, Grant& grant, LogId stream, const Collected& answer) {
+  if (!MayLackConfirmed(grant, stream, answer.mishaps)) return;
+  word.vouched = false;
+  grant.since.at(std::ranges::find(grant.streams, stream) - grant.streams.begin()) =
+      answer.mishaps.doubted_in;
+}
+
 Standing::Searching SearchAwaiting(const std::map<LogId, std::optional<Error>>& streams) {
   Standing::Searching search{.wait = Standing::Searching::Wait::kStreams};
   for (const auto& [stream, said] : streams) {
@@ -39,8 +47,15 @@ Standing::Searching SearchAwaiting(const std::map<LogId, std::optional<Error>>& 
 
 }  // namespace
 
+// A loss that the stream knows of voids the grant, and the source then ships those entries again.
+bool MayLackConfirmed(const Grant& grant, LogId stream, const Mishaps& mishaps) {
+  if (grant.since.empty() || !grant.Names(stream)) return false;
+  const Mishaps later = mishaps.After(grant.Since(stream));
+  return later.doubted_in != Epoch{} && later.lost_in == Epoch{};
+}
+
 Task<StreamsWord> CollectLanded(LogContext& context, Intent intent, Inheritance& found) {
-  const DirectoryState& state = found.state;
+  DirectoryState& state = found.state;
   // The grant stays, so the streams keep these too until they are stored.
   if (const auto& recorded = found.pointer->ends->landed) {
     std::vector<Chunk> pool = *recorded;
@@ -75,7 +90,11 @@ Task<StreamsWord> CollectLanded(LogContext& context, Intent intent, Inheritance&
       awaited.erase(stream);
       found.streams_write &= collected.writable;
       context.unsure.NoteAnswer(stream, collected.context, collected.unsure);
-      if (state.grant.is_own()) Weigh(word, state.grant, stream, collected);
+      if (state.grant.is_own()) {
+        Weigh(word, state.grant, stream, collected);
+      } else {
+        TakeUpDoubt(word, state.grant, stream, collected);
+      }
       std::ranges::move(collected.chunks, std::back_inserter(pool));
     } else if (!context.standing.HasLost()) {
       context.standing.Become(SearchAwaiting(awaited));

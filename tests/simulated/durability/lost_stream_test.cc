@@ -245,5 +245,96 @@ TEST_P(LostStreamOfCopies, IsNoticedByAPeerThoughTheLogsOwnHoldersVouchForItsEnd
   ExpectLost(kLog, fmt::format("knows that {} was committed", last));
 }
 
+// A standby so large that its log has holders that its first stream has not.
+class StandbysStream : public testing::TestWithParam<bool> {
+ protected:
+  static constexpr LogId kLog = Scenario::kLog;
+
+  // Returns once the log has more than m holders that are not among `holders_`.
+  void StartApart() {
+    Plan plan = MakePlan(Topology::kPair, {1, 2});
+    plan.sites[1].nodes = 30;
+    plan.options.open_log.heartbeat_interval = 24h;
+    plan.options.open_log.store_interval = 15s;
+    scenario_.emplace(plan);
+    for (int moves = 0; moves < 20; ++moves) {
+      for (int i = 0; i < 8; ++i) {
+        scenario_->Write();
+        scenario_->RunFor(1s);
+      }
+      holders_.clear();
+      const LogId stream = scenario_->monitor().grants(dr()).GrantOf(kLog).streams.at(0);
+      const Extent open = *scenario_->Attempt(ReadDirectory(dr(), stream))->state.open;
+      for (const Holder& holder : open.holders) {
+        holders_.push_back(&dr().node(holder.node));
+      }
+      const auto is_shared = [&](Node* node) { return std::ranges::count(holders_, node) > 0; };
+      if (std::ranges::none_of(scenario_->Holders(dr()), is_shared)) return;
+      dr().SetDuty(dr().node(dr().view().OwnerOf(stream).node), Duty::kDraining);
+    }
+    throw Violation("the log and its stream always share holders");
+  }
+
+  // Yields the position of a confirmed write, which they lose if they `forget`.
+  Position RestartHolders(bool forget) {
+    std::map<Node*, sim::Drive::Image> images;
+    for (Node* node : holders_) {
+      images[node] = node->machine.drive().SyncedImage();
+    }
+    dr().etcd().down = true;
+    scenario_->intercept = [](const Scenario::Message& message) {
+      return Scenario::Fate{.lost = message.method == Probe::kMethod ||
+                                    message.method == Remind::kMethod};
+    };
+    const Position last = scenario_->Write();
+    scenario_->AwaitWatermark(last);
+    EXPECT_LT(scenario_->Status(dr()).last, last);
+    if (GetParam()) scenario_->Owner(dr()).machine.LosePower();
+    for (Node* node : holders_) {
+      node->machine.LosePower();
+      if (forget) node->machine.drive().Restore(images.at(node));
+    }
+    dr().etcd().down = false;
+    dr().BootStopped();
+    return last;
+  }
+
+  Site& dr() { return scenario_->dr(); }
+
+  std::optional<Scenario> scenario_;
+  std::vector<Node*> holders_;
+};
+INSTANTIATE_TEST_SUITE_P(OwnerDies, StandbysStream, testing::Bool());
+
+TEST_P(StandbysStream, ThatLeftNoTraceIsNoticedByTheSource) {
+  StartApart();
+  scenario_->monitor().AllowGoingBack(dr());
+  const Position last = RestartHolders(/*forget=*/true);
+  for (const Instant end = Now() + 20s; Now() < end; scenario_->RunFor(50ms)) {
+    auto read = scenario_->TryOnce(dr(), Scenario::Request::kReadAll);
+    ASSERT_FALSE(read.ok() && *read < last);
+  }
+  const std::optional<LogStatus> lost = FindLost(dr(), kLog);
+  ASSERT_TRUE(lost) << scenario_->Describe();
+  EXPECT_NE(lost->problem.find(fmt::format("knows that {} was", last)), std::string::npos);
+}
+
+TEST_P(StandbysStream, ThatLostNothingCostsOneTakeoverAndNoLaterOneAsksTheSource) {
+  StartApart();
+  const Epoch before = scenario_->Status(dr()).epoch;
+  const Position last = RestartHolders(/*forget=*/false);
+  scenario_->RunFor(10s);
+  EXPECT_GE(scenario_->ReadAll(dr()), last);
+  EXPECT_LE(Raw(scenario_->Status(dr()).epoch), Raw(before) + 2);
+
+  scenario_->intercept = nullptr;
+  scenario_->AwaitWatermark(scenario_->Write());
+  scenario_->world().fabric().Cut("primary", "dr");
+  scenario_->Owner(dr()).machine.Crash();
+  scenario_->RunFor(1s);
+  EXPECT_NE(dr().Owner(kLog), nullptr);
+  scenario_->Finish();
+}
+
 }  // namespace
 }  // namespace harbor::simulate
