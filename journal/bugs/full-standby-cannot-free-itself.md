@@ -19,7 +19,7 @@ If the values that remain do not fit beside it, something that it has confirmed 
 Nor does one exist for the second, if a log is stuck at its source. Let the others overwrite all their keys, on disks that hold the data once but not twice. A consistent promotion needs the old values, and confirming the writes needs the new. Holding the leading logs back only chooses the old ones, and a disaster then loses far more.
 
 Where no log is stuck, the leading logs now wait. In simulation, two logs had ten minutes to catch up on, and one began 80 s late. The other filled the disks, the late one could then take nothing, and the first was trimmed.
-So on tight disks whose history is spent, a log that lags by 30 s takes no entries while it leads the slowest by 25 s. It waits only while that one gains on its source, which is judged every 25 s. After a vain wait it does not wait for ten minutes.
+So on tight disks whose history is spent, a log that lags by 30 s takes no entries while it leads the slowest by 25 s, [as of 15 s ago](tight-standby-holds-back-its-slowest-log.md). It waits only while that one gains on its source, which is judged every 25 s. After a vain wait it does not wait for ten minutes.
 A log that is current never waits, since clients may be waiting for its receipts. So it can still fill the disks beside one that lags for long.
 That costs a waiting log its lead if the primary dies meanwhile, and its source says that the peer's disks are full. `UnevenCatchUp.*` are its tests.
 

@@ -54,9 +54,18 @@ Position Trimmer::LowestWatermark() const {
 Task<> Trimmer::Run() {
   while (true) {
     co_await Sleep(kTidyInterval);
+    NoteEnd();
     entries_.Forget(std::min(LowestWatermark(), applier_.applied()));
     const auto turn = co_await turn_.Lock();
     if (IsWhole(directory_.state(), entries_.last())) co_await Tidy();
+  }
+}
+
+void Trimmer::NoteEnd() {
+  const WallMs lead_ms = directory_.state().history.TimesAt(entries_.last()).lead_ms;
+  ends_.emplace_back(Now(), entries_.end().time_ms - lead_ms);
+  while (ends_.size() > 1 && ends_[1].first + kStuckCut <= Now()) {
+    ends_.pop_front();
   }
 }
 
@@ -80,9 +89,9 @@ Trimmer::Keep Trimmer::WhatToKeep() {
 
 bool Trimmer::MustAwaitOtherLogs() {
   const View& view = context_.cluster.view();
-  const WallMs end_ms =
-      entries_.end().time_ms - directory_.state().history.TimesAt(entries_.last()).lead_ms;
-  const bool leads = view.complete_ms != 0 && 1ms * (end_ms - view.complete_ms) > kLongLead;
+  // That time is seconds old, and since then even the slowest log may have gained minutes.
+  const bool leads = view.complete_ms != 0 && !ends_.empty() &&
+                     1ms * (ends_.front().second - view.complete_ms) > kLongLead;
   if (!leads || Now() < may_wait_at_ || !MustGiveWay(view, GiveWay::kOldestHistory) ||
       !history_.IsSpent()) {
     wait_.reset();

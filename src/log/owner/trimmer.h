@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "log/commit/applier.h"
 #include "log/owner/directory_catalog.h"
 #include "log/owner/history_keeper.h"
@@ -32,7 +34,7 @@ class Trimmer {
   void NoteBatch() { batch_offered_at_ = Now(); }
   // Whether a standby's log that is catching up should let slower ones go first. It can trim
   // nothing beyond them, so it would fill the disks, and then have to give up its way back.
-  // Invariant: it waits for them only while they gain on their source.
+  // Invariant: the slowest never waits, and the others only while it gains on its source.
   bool MustAwaitOtherLogs();
   const HistoryKeeper& history() const { return history_; }
 
@@ -46,6 +48,7 @@ class Trimmer {
   };
 
   Task<> Run();
+  void NoteEnd();
   Task<> Tidy();
   Keep WhatToKeep();
   Duration AgeOf(const Checkpoint& checkpoint) const;
@@ -75,6 +78,9 @@ class Trimmer {
   Instant batch_offered_at_ = Instant::min();
   WallMs complete_ms_ = 0;  // As last seen in the view.
   Instant cut_moved_at_ = Now();
+  // The time of the log's end at recent moments. The first is older than the view's time of
+  // completeness should be.
+  std::deque<std::pair<Instant, WallMs>> ends_;
   std::optional<Wait> wait_;  // For the other logs.
   Instant may_wait_at_ = Instant::min();
   Scope scope_;

@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "cluster/members/giving_way.h"
 #include "testkit/simulator/operator.h"
 #include "testkit/simulator/scenario.h"
 
@@ -197,22 +198,25 @@ TEST(OpenBug, AFullStandbyTrimsWhatAConsistentPromotionNeedsForASourceThatWaits)
 
 class OverwriteWithNoise final : public Job {
  public:
-  explicit OverwriteWithNoise(int seed) : seed_(seed) {}
+  explicit OverwriteWithNoise(int seed, Bytes key = "a", size_t bytes = 40 * kKiB)
+      : seed_(seed), key_(std::move(key)), bytes_(bytes) {}
 
   void Run(Transaction& transaction) override {
-    Bytes value(40 * kKiB, 'v');
+    Bytes value(bytes_, 'v');
     std::ranges::generate(value, std::mt19937(seed_));
-    transaction.SetString("a", value, 0);
+    transaction.SetString(key_, value, 0);
     transaction.EndEntry();
   }
 
  private:
   const int seed_;
+  const Bytes key_;
+  const size_t bytes_;
 };
 
 // Two logs have ten minutes to catch up on, and the disks hold neither's backlog.
 class UnevenCatchUp : public testing::Test {
- protected:
+ public:
   static Plan TwoLogs() {
     Plan plan = MakePlan();
     plan.logs = 2;
@@ -221,6 +225,7 @@ class UnevenCatchUp : public testing::Test {
     return plan;
   }
 
+ protected:
   UnevenCatchUp() {
     AwaitMirrored(scenario_, scenario_.primary());
     scenario_.world().fabric().Cut("primary", "dr");
@@ -271,6 +276,50 @@ TEST_F(UnevenCatchUp, KeepsWhatAConsistentPromotionNeeds) {
 TEST_F(UnevenCatchUp, IsNotHeldUpByALogThatIsStuck) {
   HealWithLog1LateBy(1h);
   EXPECT_TRUE(scenario_.RunUntil([&] { return scenario_.Watermark() >= last_; }, 240s));
+}
+
+// The disks are tight, but hold the whole backlog.
+TEST(LevelCatchUp, HoldsNoLogBack) {
+  Plan plan = UnevenCatchUp::TwoLogs();
+  plan.options.open_log.retention = 40s;  // So completeness is published as seldom as by default.
+  Scenario scenario(plan);
+  const auto write = [&](int number, Bytes key, size_t bytes) {
+    const auto log = static_cast<LogId>(number % 2);
+    Node& owner = *scenario.primary().Owner(log);
+    const auto job = std::make_shared<OverwriteWithNoise>(number, std::move(key), bytes);
+    *scenario.Attempt(owner.machine.Call(Submit(owner, job, log)));
+  };
+  AwaitMirrored(scenario, scenario.primary());
+  for (int number = 0; number < 300; ++number) {
+    write(number, fmt::format("a{}", number), 40 * kKiB);
+  }
+  AwaitMirrored(scenario, scenario.primary());
+  scenario.world().fabric().Cut("primary", "dr");
+  for (int number = 0; number < 600; ++number) {
+    write(number, "a", 4 * kKiB);
+    scenario.RunFor(500ms);
+  }
+  const Position last = scenario.Status(scenario.primary()).last;
+  const auto keep_tight = [&] {
+    for (Node& node : scenario.dr().nodes()) {
+      sim::Drive& drive = node.machine.drive();
+      const uint64_t stored = drive.UsedBytes() - drive.Files()["reserve"];
+      drive.capacity = stored / 4 * 5 + plan.options.blocks.disk_reserve;
+    }
+    scenario.RunFor(100ms);
+  };
+  for (int step = 0; step < 200; ++step) {
+    keep_tight();
+  }
+  ASSERT_EQ(RoomOf(scenario.dr().view()).headroom, Headroom::kTight);
+
+  scenario.world().fabric().between_sites.bytes_per_second = 200 * kKiB;
+  scenario.world().fabric().Heal();
+  for (int step = 0; scenario.Watermark() < last; ++step) {
+    ASSERT_LT(step, 3000);
+    ASSERT_NE(scenario.Status(scenario.primary()).peers["dr"].problem, "the peer's disks are full");
+    keep_tight();
+  }
 }
 
 // A replay of the log would bring every deleted value too, and fill the disks again.
