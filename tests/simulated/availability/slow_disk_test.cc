@@ -193,6 +193,24 @@ TEST(SlowDisk, IsMarkedThoughItsFellowsAreIdle) {
   site.Finish();
 }
 
+TEST(SlowDisk, IsMarkedThoughCommitsAreRare) {
+  Plan plan = QuietSite({1, 2}, 5);
+  plan.options.open_log.heartbeat_interval = 10s;
+  Scenario site(plan);
+  site.Write();
+  const auto write_rarely = [&] {
+    for (int write = 0; write < 10; ++write) {
+      site.Write();
+      site.RunFor(1650ms);
+    }
+  };
+  write_rarely();
+  Node& holder = *site.Holders(site.primary()).at(1);
+  holder.machine.drive().sync_time = kSlowSync;
+  write_rarely();
+  EXPECT_TRUE(site.primary().view().Find(holder.id())->slow);
+}
+
 // Every 100 ms each disk draws a new speed, with a long tail.
 Duration DrawSyncTime(sim::Rng& rng, Duration usual) {
   return usual * rng.OneOf({1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 2, 2, 2, 2, 4, 4, 8, 16});
