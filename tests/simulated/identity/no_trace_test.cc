@@ -8,6 +8,7 @@
 #include "testkit/simulator/lost_extents.h"
 #include "testkit/simulator/operator.h"
 #include "testkit/simulator/scenario.h"
+#include "testkit/simulator/storage_audit.h"
 
 namespace harbor::simulate {
 namespace {
@@ -107,6 +108,40 @@ TEST_F(LaterPeer, StopsNoPrimaryThatAcceptedTheLossThoughTheForkIsForgotten) {
   terms[0].id = TermId{1};
   EXPECT_TRUE(scenario_.Attempt(site_.CallOwner(kLog, *offer)).ok());
   EXPECT_FALSE(StopsThePrimary());
+}
+
+// The standby has forgotten the terms that they shared, so their fork may be later than the loss.
+TEST(OpenBug, AnOldPeerStopsAPrimaryAgainForALossThatItAccepted) {
+  Scenario scenario(OneWayPair());
+  Site& site = scenario.primary();
+  scenario.AwaitWatermark(scenario.Write());
+  scenario.dr().ChangeSettings([](Settings& settings) { settings.history = HistoryPolicy{}; });
+  scenario.RunFor(15s);
+  const auto restore_disks = SnapshotOfDisks(site);
+  const auto restore_etcd = site.etcd().Backup();
+  const Position kept = scenario.Status(site).last;
+  for (int terms = 0; terms < 290; ++terms) {
+    site.Boot(scenario.Owner(site));
+    scenario.Write();
+  }
+  for (int round = 0; round < 3; ++round) {
+    scenario.AwaitWatermark(scenario.Write());
+    scenario.Checkpoint(scenario.dr());
+    scenario.RunFor(10s);
+  }
+  const History remembered = scenario.Attempt(ReadDirectory(scenario.dr(), kLog))->state.history;
+  ASSERT_GT(remembered.terms.front().first, kept + 10) << scenario.Describe();
+  restore_disks();
+  restore_etcd();
+  site.ledger(kLog).AllowGoingBack();
+  site.ledger(kLog).Fork(Epoch{Raw(site.view().OwnerOf(kLog).epoch) + 1}, kept);
+  site.BootStopped();
+  scenario.RunFor(20s);
+  ASSERT_TRUE(Accept(scenario, site, kLog, AcceptedLoss::kTail).ok());
+  scenario.Write();
+  scenario.RunFor(30s);
+  const bool is_stopped = scenario.Describe().find("cluster dr knows") != std::string::npos;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stopped), "is_stopped");
 }
 
 TEST(OpenBug, AnOldPrimaryThatIsCutOffGoesOnTakingWrites) {
