@@ -969,4 +969,31 @@ It built and ran nothing, so each risk of a chance failure comes from reading.
 | New: `test_clones.py` with 12 nodes | **May fail on a slow machine.** It names six nodes that may not have joined yet. | Mended in 40c30fae. |
 | New: the wait for directories in `test_absent_holders.py` | **May fail on a slow machine.** A move that an earlier node's start caused can end the wait. | Partly mended: it waits for four nodes. Also wait until the directories stay put. |
 
-The tests of unanimous commits have since left with [that attempt](bugs/four-nodes-wait-after-a-power-cut.md). Nothing else that this review asks for has been done.
+The tests of unanimous commits have since left with [that attempt](bugs/four-nodes-wait-after-a-power-cut.md). The next review says what became of the other requests.
+
+### The review up to da697743
+
+A model that wrote none of these changes read every diff of an existing test, fixture, simulator check and model from 99007bf5 to da697743.
+It built and ran nothing, so each risk of a chance failure comes from reading.
+
+The last review's requests are met: the steps of `TwoPromotions`, a cause for a guess in `Rivalry`, `chaos` without `--force` first, the end of a `Crowd`'s excuses,
+a commit through streams with no wait, and directories that stay put. Two leave a little slack. `Rivalry` takes a restart of most processes for a boot, and a `Crowd` does not require that its last leader's excuse ends.
+
+| Change | Verdict | What would restore or mend it |
+| --- | --- | --- |
+| A seed's 120 s count CPU time, not real time. | **Weaker,** and changed after three seeds had failed. The old limit was wrong to count the wait for a core. A loop still fails, and so would seed 1008386, but a seed that blocks now hangs. | A stricter form exists: limit real time less the wait for a core, which `/proc/self/schedstat` gives. A second, longer limit on real time would at least end a hang. |
+| The watch of grants ignores a change of `since`. | **Weaker.** The old check was wrong for a standby, whose heir now raises it. But any change passes, also in a primary's own grant. | Allow only a rise, and only in a standby's grant. |
+| The simulated operator drops the old copy when `rejoin` advises that. | **Weaker.** The old operator was wrong to ignore the advice. But a needless refusal now passes every seed. So does one that comes after the site has stopped taking entries, which has no expected failure. | Allow it only where the refusal has a cause. |
+| The three tests of `PowerCutOfFour` and `unanimity.pml` left with unanimous commits. | **Weaker.** Two tests demanded what only that design gave, and an expected failure replaces them. `rests.pml` has the rests. But `LosesNoWriteThatTwoDisksForget` was about safety, and its namesake has no case of four nodes. | Put it back, and start the last node before the read. |
+| `ChangingPeersStory` replaces a dead machine if too few are left for a stripe. | **Weaker in its faults,** with the same checks. The old test was wrong to demand that a command ends below full width. | |
+| `Witnesses.StopAClusterThatWasFounded...` crashes the nodes, where it cut their power. | As strict. Founders now wait for silent nodes, and `Founders.*` demand that. | |
+| `UnfinishedReseed.*` and `LaterBlocks.KeepALogWithStreams...` replace expected failures. | Stricter. The first looks for the write in the log, which now keeps it, and not in the old copy. | |
+| No directed test turns off all checks of watermarks and trims. | Stricter. At most one site is excused. | |
+| The expected failure for five `3x` nodes is strict, and names its wait. | Stricter. **It may fail on a slow machine, very rarely:** if the harness is held up between its signals, the log may move and then open. | |
+| `arrears.pml`, `vouching.pml`, the planted bugs, and a second story for one seed in nine | Stricter. Each gains a case. What is owed in `arrears.pml` no longer falls, as in the program. | |
+| Each site has its own file of skew, and the harness waits for an etcd member that lists nobody yet. | As strict. The harness was wrong. | |
+| The ledger skips entries once a verdict has failed. `tests/formats/0.4.1.txt` reuses a field. Several tests moved into helpers. | As strict. The run has already failed, no release wrote that field, and the steps are the same. | |
+| New expected failures | All are strict. Four accept any reason: `ALogWaitsAfterAPowerCutOfFour...`, `AReceiverThatClaimsLostEntries...`, `AStandbyThatKeepsThemIsNotRefused` and `ATimeThatIsListedIsRefused...`. The others test the wrong result itself, name their reason, or have a twin that passes without the trigger. | Check the message. |
+| New: `test_the_export_of_a_filtered_old_copy...` | **May fail on a slow machine.** It slows the link before the peer is known to hold a copy, and a reseed then keeps none. | Wait until the peer is mirrored. |
+| New: `test_etcd_outlasts_a_full_disk...` | **May fail on a slow machine, rarely.** One read has only 2 s. After one failure it came to accept a start on a full disk, which is right, and it still demands the data. | Repeat that read. |
+| New: `BusyLoop.IsVouchedForWhileItSpins` | **May fail on a very crowded machine.** It needs a fifth of a core in one of 100 tries. | |
