@@ -150,14 +150,21 @@ class Restorer {
       trails.push_back({logs[i], chain->second});
     }
     trails = co_await FollowTrails(store_, contents_, std::move(trails), progress_);
-    // The default point may lie in an earlier account of a chain.
-    std::optional<FoundPoint> latest;
-    for (Trail& trail : trails) {
+    const auto gives_goal = [&point](const Trail& trail) {
       const RestorePoint::Log& goal = point.logs[Raw(trail.log)];
-      if (trail.Gives(goal.end)) continue;
-      if (!latest) latest = co_await FindRestorePoint(store_, contents_, {}, progress_);
-      trail = latest.value().trails[Raw(trail.log)];
-      if (trail.chain.began != goal.chain || !trail.Gives(goal.end)) fail_for(trail.log);
+      return trail.chain.began == goal.chain && trail.Gives(goal.end);
+    };
+    // The point may lie in an earlier account of a chain.
+    for (const RestoreWish& wish : {RestoreWish{}, RestoreWish{point.date_ms}}) {
+      if (std::ranges::all_of(trails, gives_goal)) break;
+      auto found = co_await Try(FindRestorePoint(store_, contents_, wish, progress_));
+      if (found.Is(Fault::kNotFound) || found.Is(Fault::kRefused)) continue;
+      for (Trail& trail : trails) {
+        if (!gives_goal(trail)) trail = found->trails[Raw(trail.log)];
+      }
+    }
+    for (const Trail& trail : trails) {
+      if (!gives_goal(trail)) fail_for(trail.log);
     }
     co_return trails;
   }

@@ -116,6 +116,39 @@ Task<BackupContents> WithAllDated(ObjectStore& store, BackupContents contents, T
   co_return contents;
 }
 
+bool WasBaseUnderWay(const Chain& chain, WallMs date_ms) {
+  const BaseCursor& base = chain.base;
+  const int64_t early_ms = base.ready_date_ms - date_ms;
+  return chain.IsWhole() && early_ms > -Chain::kMarginMs &&
+         early_ms <= base.ready_ms - base.start.time_ms + Chain::kMarginMs;
+}
+
+// Two agents may each finish one base. The contents have only the account that has come further,
+// though the other may have been whole earlier.
+Task<BackupContents> WithEarlierBases(ObjectStore& store, BackupContents contents, WallMs date_ms) {
+  std::vector<Trail> late = TrailsOf(contents.chains);
+  std::erase_if(late, [date_ms](const Trail& one) { return !WasBaseUnderWay(one.chain, date_ms); });
+  for (const RoundId& round : contents.rounds) {
+    const auto may_have = [&round](const Trail& one) {
+      return round.logs.Has(one.log) && round >= one.chain.began;
+    };
+    if (std::ranges::none_of(late, may_have)) continue;
+    Result<BackupManifest> manifest = co_await Try(ReadManifestOf(store, contents, round));
+    if (manifest.Is(Fault::kCorrupt)) continue;
+    for (const Trail& one : late) {
+      const auto& accounts = manifest->chains[one.log];
+      const auto account = accounts.find(one.chain.began);
+      if (account == accounts.end()) continue;
+      Chain& best = contents.chains.at(one.log).at(one.chain.began);
+      if (account->second.base.ready.position < one.chain.base.ready.position &&
+          DepthMs(account->second, date_ms) > DepthMs(best, date_ms)) {
+        best = account->second;
+      }
+    }
+  }
+  co_return contents;
+}
+
 // Whether the ends of two chains of one reign name different accepted losses, or only one names
 // any.
 bool MayBeForks(const Chain& one, const Chain& other) {
@@ -185,7 +218,10 @@ Task<FoundPoint> FindRestorePoint(ObjectStore& store, const BackupContents& cont
   if (wish.date_ms) {
     Result<FoundPoint> found = co_await Try(AtDate(store, contents, *wish.date_ms, progress));
     if (!found.Is(Fault::kNotFound)) co_return std::move(*found);
-    const BackupContents dated = co_await WithAllDated(store, contents, progress);
+    BackupContents dated = co_await WithAllDated(store, contents, progress);
+    found = co_await Try(AtDate(store, dated, *wish.date_ms, progress));
+    if (!found.Is(Fault::kNotFound)) co_return std::move(*found);
+    dated = co_await WithEarlierBases(store, std::move(dated), *wish.date_ms);
     co_return co_await AtDate(store, dated, *wish.date_ms, progress);
   }
   const BackupContents ordered = co_await WithForksDated(store, contents, progress);

@@ -49,6 +49,30 @@ TEST(CoveredWrites, ALaterReignWinsOverALaterDate) {
   EXPECT_EQ(run.ValueAt(run.fresh()), kept.value);
 }
 
+TEST(CoveredWrites, ATimeStaysThoughAnotherAgentFinishesItsBaseLater) {
+  Backups run;
+  run.WriteToAll(50);
+  run.commands.Spawn(run.BackUp({.every = 1s, .bytes_per_second = 100}));
+  run.Await("a part of the base", [&] { return run.ChainsOf(Scenario::kLog) > 0; });
+  run.commands.Cancel();
+  ASSERT_FALSE(run.Contents().chains.at(Scenario::kLog).begin()->second.IsWhole());
+  auto unfinished = run.store.objects;
+  run.Must(run.BackUp());
+  const Backups::Mark early = run.Change(run.primary());
+  run.RunFor(2s);
+  run.Must(run.BackUp());
+  run.Change(run.primary());
+  run.RunFor(2s);
+  std::swap(unfinished, run.store.objects);
+  run.Must(run.BackUp());
+  run.store.objects.merge(unfinished);
+  ASSERT_GT(run.Contents().Furthest(Scenario::kLog)->base.ready_date_ms, early.date_ms);
+  // The second command has to find those chains again.
+  run.Must(run.Restore({.time = {early.date_ms}, .logs = LogRange{1, 1}}));
+  run.Must(run.Restore());
+  EXPECT_EQ(run.ValueAt(run.fresh()), early.value);
+}
+
 TEST(CoveredWrites, ARunThatALaterReignOvertakesFails) {
   Backups run;
   run.Must(run.BackUpFrom(run.primary()));

@@ -1,0 +1,15 @@
+# A second agent's base hid times that the first had stored
+
+**Found by** seed 9 of `BackupModelStories`, after other changes had shifted its timing.
+
+**Showed** A time could be restored, and a moment later the backup did not have it. The test blamed the prune in between, which had dropped nothing.
+
+**Cause** Two agents each finished the same unfinished base, and one was whole later. Readers keep only the account of a chain that has come further. The default restore looked back for the other, but `--at` did not.
+
+**Fix** Before it refuses a time at which a chain's base was under way, a restore reads the manifests for an account that was whole by then. A restore that goes on finds that account again.
+
+**Test** `CoveredWrites.ATimeStaysThoughAnotherAgentFinishesItsBaseLater`, which failed before. The seed passes unchanged.
+
+**Cost** Such a time costs a read of all later manifests.
+
+**Left** `list` leaves those times out, and `verify` does not read the rows of such an account unless the default restore needs them.
