@@ -8,6 +8,8 @@
 
 **Fix** Before it succeeds, the command asks all logs again. It fails if one that it has not treated has lost data, or has stripes that lack more blocks than the code bears. The plan names each branch.
 
+**Attacked** A model lost tables that only a branch needed. No log declares that, so the command failed for good, and its advice could not help. The error now names each branch, and how to drop it.
+
 **Test** `test_no_all_clear_is_given_while_an_open_log_cannot_read_a_table` and `test_the_plan_names_a_branch_that_may_break`. Both failed before.
 
 **Cost** It also fails while those blocks' nodes are merely down. Damage that no read, survey or scrub has met is still unknown to it.

@@ -94,10 +94,16 @@ def test_no_all_clear_is_given_while_an_open_log_cannot_read_a_table(init_site):
     site.start_all().wait_all_up()
     site.client().call("SET", "key", "value")
     site.run("checkpoint")
+    site.run("branch", "create", "drill", "--port-offset", 100)
     owner = site.status()["logs"][0]["owner"]
     table = next(site.dir.glob("*/blocks/0/tables/*.table")).name
     holders = {file.parents[3].name for file in site.dir.glob(f"*/blocks/0/tables/{table}")}
     for name in sorted(holders - {owner})[:3]:
         site.kill(name)
-    wait_until(lambda: site.status()["stripes"]["unreadable"], "the table to be out of reach")
+
+    def refusal():
+        said = site.run("accept-loss", expect=None).stderr
+        return "cannot read some of their data" in said and said
+
+    assert "branch drop drill" in wait_until(refusal, "the table to be out of reach")
     assert "No log is waiting" not in site.run("accept-loss", "--yes", expect=1).stdout

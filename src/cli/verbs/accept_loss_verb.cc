@@ -74,10 +74,17 @@ class AcceptLossVerb : public Verb {
     });
     const std::set<uint32_t> others = MayHaveLost(logs, admin.view().settings.code);
     if (others.empty()) return;
+    // A log never declares the loss of a table that it keeps only for a branch.
+    std::string of_branches;
+    for (const Branch& branch : admin.view().settings.branches.all) {
+      of_branches +=
+          fmt::format("\nIf only branch {0} needs that data, `harbor branch drop {0}` gives it up",
+                      branch.name);
+    }
     Fail(Fault::kUnavailable,
          "these logs cannot read some of their data, and nothing of theirs was given up: {}; start "
-         "every node that still has its disk, and run this again",
-         fmt::join(others, ", "));
+         "every node that still has its disk, and run this again{}",
+         fmt::join(others, ", "), of_branches);
   }
 
   // The logs in question that are neither open nor known to have lost data.
