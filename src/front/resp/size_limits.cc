@@ -10,8 +10,20 @@ namespace harbor::resp {
 namespace {
 
 constexpr size_t kMemoryForAnySize = 1 * kGiB;
-// A member of a set or a sorted set takes two rows, and the new key may be longer.
+// A member of a set or a sorted set takes two rows.
 constexpr uint64_t kMostGrowthOfCopy = 4;
+constexpr uint64_t kLeastReadPerEffect = 2;
+
+// Each effect of a copy repeats the new key, which may be far longer than the old.
+uint64_t RoomForCopy(BytesView effects, ReadSizes read) {
+  uint64_t room = kMostGrowthOfCopy * read.total;
+  for (uint64_t left = read.total / kLeastReadPerEffect; left > 0; --left) {
+    const std::optional<Effect> effect = TakeEffect(effects);
+    if (!effect) break;
+    room += effect->key.size();
+  }
+  return room;
+}
 
 std::string Describe(size_t bytes, size_t most, std::string_view what) {
   const bool is_whole = bytes % kMiB == 0;
@@ -43,7 +55,7 @@ std::string SizeLimits::DescribeEntry() const {
 void SizeLimits::Check(BytesView effects, ReadSizes read) const {
   // The log itself keeps to the formats' limits.
   if (After(read).entry == kMaxEntryBytes || effects.size() <= value) return;
-  const bool is_too_long = effects.size() > entry + kMostGrowthOfCopy * read.total;
+  const bool is_too_long = effects.size() > entry + RoomForCopy(effects, read);
   while (const std::optional<Effect> effect = TakeEffect(effects)) {
     if (!TraitsOf(effect->kind).Has(KindTraits::kGrows)) continue;
     if (effect->value.size() > value) {

@@ -88,6 +88,15 @@ TEST_F(SmallerNodeTest, ACollectionThatIsLargerThanAnEntryCanBeRewritten) {
   EXPECT_EQ(Connect().Ask("LINSERT b BEFORE middle new;RENAME b {b}2"), ":41 +OK");
 }
 
+TEST_F(SmallerNodeTest, ManyShortMembersCanMoveToALongKey) {
+  std::vector<Bytes> words = {"SADD", "b"};
+  for (int member = 0; member < 10'000; ++member) {
+    words.push_back(std::to_string(member));
+  }
+  Store(words);
+  EXPECT_EQ(Connect().Ask("RENAME b {b}" + Bytes(500, 'k')), "+OK");
+}
+
 TEST(SizeLimits, LetDeletesOfAnySizePass) {
   Bytes effects;
   while (effects.size() < 4 * kMiB) {
