@@ -1,4 +1,5 @@
 import os
+import random
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -152,3 +153,26 @@ def test_a_crowd_with_the_most_arguments_stays_within_memory_and_lets_others_by(
     assert {one.result() for one in deletes} == {(0, "PONG")}
     assert most_ahead < 8
     assert peak_mib(owner) < 256
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/long-reads-pass-a-small-memory.md")
+def test_a_crowd_that_reads_many_stored_keys_stays_within_a_small_memory(start_pair):
+    pair = start_pair(logs=1, link_mbit=0, link_rtt_ms=2, settings={"storage.memory": "128MiB"})
+    owner = pair.process(pair.status("primary")["logs"][0]["owner"])
+    keys = [f"{{k}}{i}" for i in range(12_000)]
+    with Connection(owner["client"], timeout=120) as connection:
+        for first in range(0, len(keys), 20):
+            connection.call("MSET", *(word for key in keys[first:first + 20]
+                                      for word in (key, os.urandom(1000))))
+    pair.run("primary", "checkpoint")
+    random.Random(1).shuffle(keys)
+
+    def ask():
+        with Connection(owner["client"], timeout=120) as connection:
+            return [connection.call("EXISTS", *keys) for _ in range(4)]
+
+    with ThreadPoolExecutor(32) as pool:
+        for asking in [pool.submit(ask) for _ in range(32)]:
+            asking.result()
+    assert peak_mib(owner) < 128
