@@ -971,9 +971,9 @@ It built and ran nothing, so each risk of a chance failure comes from reading.
 
 The tests of unanimous commits have since left with [that attempt](bugs/four-nodes-wait-after-a-power-cut.md). The next review says what became of the other requests.
 
-### The review up to da697743
+### The review up to b9eb8fce
 
-A model that wrote none of these changes read every diff of an existing test, fixture, simulator check and model from 99007bf5 to da697743.
+A model that wrote none of these changes read every diff of an existing test, fixture, simulator check and model from 99007bf5 to b9eb8fce.
 It built and ran nothing, so each risk of a chance failure comes from reading.
 
 The last review's requests are met: the steps of `TwoPromotions`, a cause for a guess in `Rivalry`, `chaos` without `--force` first, the end of a `Crowd`'s excuses,
@@ -997,3 +997,6 @@ a commit through streams with no wait, and directories that stay put. Two leave 
 | New: `test_the_export_of_a_filtered_old_copy...` | **May fail on a slow machine.** It slows the link before the peer is known to hold a copy, and a reseed then keeps none. | Wait until the peer is mirrored. |
 | New: `test_etcd_outlasts_a_full_disk...` | **May fail on a slow machine, rarely.** One read has only 2 s. After one failure it came to accept a start on a full disk, which is right, and it still demands the data. | Repeat that read. |
 | New: `BusyLoop.IsVouchedForWhileItSpins` | **May fail on a very crowded machine.** It needs a fifth of a core in one of 100 tries. | |
+| `test_no_all_clear_is_given_while_an_open_log...` has a branch, and waits for the refusal and not for `status`. | Stricter. It also checks the advice. | |
+
+The mends in this table had not been made at b9eb8fce.
