@@ -12,6 +12,9 @@ An attacking model then set a peer's clocks just one second off, and the flag be
 It also cut the power just after a failover, when the heir had cleared the flag. A denial now stands until the owner has heard a peer. `Gap.IsNotSettledByADateThatThePeerDeniedToAnEarlierOwner` failed before.
 A third model had one peer deny the date and another agree. The denial ended once the second was heard alone, after a failover or 10 s of the first's silence. The owner now keeps each peer's last date, and a denial ends only when every peer that is not paused has agreed. `Gap.IsNotSettledByADateThatASilentPeerHadDeniedThoughAnotherAgrees` failed before.
 A fourth promoted the last site of a chain, which the primary never hears. A gap now also counts as denied if the lead that this site had stored puts the log's date over a second from its own. That needs no new field. `Gap.IsSettledByDatesAtTheEndOfAChainOnlyIfItsClocksHadAgreed` covers it. A site whose date is corrected between its boot and its promotion may deny the gap needlessly.
+That model also booted the primary while the denying peer was down, which began a new spell and ended the denial. It now lasts through the reign. `LostDenier.*` failed before.
+
+**Left** A switchover or a promotion still ends the denial of a silent peer, which is no peer of the new primary. A term would have to name who denied it. `OpenBugOfDenials.ASwitchoverEndsOne` shows this.
 
 **Test** `Gap.IsNotBoundedByADateThatThePromotedPeerDeniedBeforeIt`, which failed before. `Gap.IsNotBoundedByADateThatOneOfTwoPeersDenied` fails if only the last peer that was heard counts.
 

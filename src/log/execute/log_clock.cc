@@ -170,8 +170,9 @@ LogClock::Timing LogClock::Wanted() const {
   // outlasts the noise.
   const int64_t margin_ms = term.gaps.date_is_denied ? kDateNoiseMs : 0;
   // A term does not say who denied it, and that peer may be silent.
-  const bool stands =
-      term.gaps.date_is_denied && timing.gaps.spell == term.gaps.spell && !DoAllPeersAgree();
+  const bool has_same_peers = timing.gaps.spell == term.gaps.spell ||
+                              (!fork && term.era == directory_.state().settings.era);
+  const bool stands = term.gaps.date_is_denied && has_same_peers && !DoAllPeersAgree();
   timing.gaps.date_is_denied = stands || IsDateDenied() || APeerDeniesDate(site(), margin_ms);
   return timing;
 }

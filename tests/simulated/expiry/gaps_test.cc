@@ -222,6 +222,36 @@ TEST(Gap, IsNotSettledByADateThatASilentPeerHadDeniedThoughAnotherAgrees) {
   }
 }
 
+// "far" has denied the date, and is then lost.
+class LostDenier : public testing::Test {
+ protected:
+  LostDenier() {
+    Clocks::Skew(clocks.site("far"), 1h);
+    clocks.RunFor(10s);
+    Clocks::Stop(clocks.site("far"), /*new_boot=*/true);
+  }
+
+  bool IsDeniedAt(Site& site) {
+    clocks.RunFor(20s);
+    return StateOf(clocks, site).history.terms.back().gaps.date_is_denied;
+  }
+
+  Clocks clocks{TwoLogs(Topology::kFanOut)};
+};
+
+TEST_F(LostDenier, ItsDenialOutlastsABootOfThePrimary) {
+  clocks.Restart(clocks.primary(), /*new_boot=*/true);
+  EXPECT_TRUE(IsDeniedAt(clocks.primary()));
+}
+
+using OpenBugOfDenials = LostDenier;
+
+TEST_F(OpenBugOfDenials, ASwitchoverEndsOne) {
+  Operator user(clocks);
+  user.Complete("switchover", [&] { return user.Switchover(clocks.primary(), clocks.dr()); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(IsDeniedAt(clocks.dr())), "IsDeniedAt");
+}
+
 TEST(Gap, IsSettledByDatesAtTheEndOfAChainOnlyIfItsClocksHadAgreed) {
   for (const Duration skew : {Duration(0s), Duration(10h)}) {
     Clocks clocks(TwoLogs(Topology::kChain));
