@@ -342,6 +342,8 @@ A model ran 10,000 seeds from 1,000,001, at idle priority on a busy machine. Fiv
 - **1003497, 1004083 and 1008386: out of real time.** Each passes alone. They have 40 to 80 logs, whose watermarks and trims the story awaits one by one.
   A seed's limit of 120 s now counts CPU time, so waiting for a core fails none. The last took 260 s of CPU on that machine, and would still exceed it.
 
+Then 11,000 more seeds passed, on three commits up to eaf30067. Of the other suites' new stories, only `ConfirmingStories` 70141 failed. It demanded a command of a site that a dead machine had left below full width, and now replaces that machine.
+
 ## The runs at 76f82c4
 
 A model ran seeds 10,001 to 15,000, which nobody had tried on that build. Two failed.

@@ -106,7 +106,7 @@ void Monitor::SawStripe(Site& site, LogId log, const Stripe& stripe, const CopyI
   for (const Peer& peer : peers) {
     if (removed(peer)) {
       std::erase_if(Stored(site, log).peers, removed);
-    } else if (state.trimmed.position > trimmed && !state.seed.copying && !excused_) {
+    } else if (state.trimmed.position > trimmed && !state.seed.copying) {
       RequireOnPeer(peer.name, log, state.trimmed.position, "a stored trim at its source");
     }
   }
@@ -223,7 +223,6 @@ void Monitor::ForbidGoingBack(const Site& site, bool went_back) {
 }
 
 void Monitor::EndExcuses() {
-  excused_ = false;
   going_back_.clear();
   ++excuses_;
 }
@@ -261,7 +260,7 @@ Task<> Monitor::WatchWatermarks(Site& site, LogId log, Epoch epoch,
   while (!served->closed()) {
     for (const Peer& peer : served->settings().peers) {
       const std::optional<Position> watermark = served->Watermark(peer.name);
-      if (!watermark || excused_) continue;
+      if (!watermark) continue;
       RequireOnPeer(peer.name, log, *watermark, "a watermark");
       if (going_back_.contains(peer.name)) continue;
       deployment_.site(peer.name).ledger(log).Promise(*watermark);
@@ -285,7 +284,7 @@ void Monitor::CheckTrims(Site& site, Node& node) {
     if (!served || status.first < stored.first) continue;
     const bool trimmed = std::exchange(stored.first, status.first) < status.first;
     for (const Peer& peer : std::exchange(stored.peers, served->settings().peers)) {
-      if (!trimmed || excused_) break;
+      if (!trimmed) break;
       RequireOnPeer(peer.name, status.id, status.first - 1, "a trim at its source");
     }
   }

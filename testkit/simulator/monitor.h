@@ -23,14 +23,12 @@ class Monitor {
 
   GrantWatch& grants(const Site& site);
 
-  // For a directed test that goes beyond tolerance: no watermark or trim is checked meanwhile.
-  void ExcuseWatermarks(bool excused) { excused_ = excused; }
-  // While an operator takes a site back, it may drop what it has confirmed, and watermarks from or
-  // to it may fall. They still cover only what it has synced at some time.
+  // While an operator or a loss takes a site back, it may drop what it has confirmed, and
+  // watermarks from or to it may fall. They still cover only what it has synced at some time.
   void AllowGoingBack(const Site& site) { going_back_.insert(site.name()); }
   // Ends that for one site. Its watermarks begin anew only if it `went_back`.
   void ForbidGoingBack(const Site& site, bool went_back);
-  // Ends all excuses.
+  // Ends it for all.
   void EndExcuses();
   // The position that the log was last told to go back to, if it was.
   std::optional<Position>& Rewind(const Site& site, LogId log) { return Stored(site, log).rewind; }
@@ -68,7 +66,6 @@ class Monitor {
   void RequireEverSynced(const Site& site, LogId log, Position position, std::string_view claim);
 
   Deployment& deployment_;
-  bool excused_ = false;
   size_t excuses_ = 0;
   std::set<std::string> going_back_;
   std::map<std::string, size_t> steps_back_;  // By site.
