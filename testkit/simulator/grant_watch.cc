@@ -22,7 +22,9 @@ void GrantWatch::SawGrant(const CopyId& directory, const Grant& grant) {
   }
   if (directory < known.directory) return;
   // An heir that has settled a stream's doubt raises `since`, and still collects the same batches.
-  known.grant.since = grant.since;
+  if (!grant.is_own() && std::ranges::equal(known.grant.since, grant.since, std::less_equal())) {
+    known.grant.since = grant.since;
+  }
   const bool ends = known.grant && known.grant != grant;
   verdict_.Require(!ends || known.stored >= known.promised || excused_,
                    "{} log {}: a grant ends with {} promised, but only {} in the log's own stripes",

@@ -47,6 +47,7 @@ pid_t StartSeed(uint64_t seed) {
   if (child > 0) return child;
   const rlimit cpu{kCpuSecondsPerSeed, kCpuSecondsPerSeed + 1};
   HARBOR_CHECK(setrlimit(RLIMIT_CPU, &cpu) == 0);
+  alarm(10 * kCpuSecondsPerSeed);  // In case it blocks.
   std::exit(RunAndReport(seed, false));
 }
 

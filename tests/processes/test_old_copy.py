@@ -26,6 +26,7 @@ def test_the_export_of_a_filtered_old_copy_names_the_filter(init_site, tmp_path)
         for name, role in (("east", "primary"), ("audit", "standby")))
     east.client().pipeline([("SET", f"pay:{i}", os.urandom(1 << 20)) for i in range(12)])
     east.run("peer", "add", "audit", "--prefix", "pay:")
+    east.wait_mirrored("audit")
     east.run("peer", "set", "audit", "--rate", "10kB/s")
     audit.run("rejoin", "--from", "east", "--export", tmp_path / "lost", "--reseed")
     said = audit.run("export", "--before-reseed", "--rdb", tmp_path / "old.rdb").stdout

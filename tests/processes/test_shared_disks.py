@@ -93,7 +93,7 @@ def test_etcd_outlasts_a_full_disk_and_returns_with_its_data_if_it_does_not(etcd
         value = os.urandom(10_000)
         member.put(value)
     member.fetch("/v3/maintenance/hash", b"{}")  # It commits first.
-    assert member.get() == [value]
+    assert wait_until(member.get, "an answer") == [value]
 
     def has_used_it_up():
         with suppress(OSError):

@@ -429,13 +429,15 @@ TEST(OpenBug, ATimeThatIsListedIsRefusedIfTheNodeThatKeptTheTimeDiedThen) {
     run.RunFor(3s);
   }
   run.Must(run.BackUp());
-  size_t refused = 0;
-  for (const auto& [from_ms, through_ms] : run.Contents().Restorable()) {
+  const BackupContents contents = run.Contents();
+  std::string refusal;
+  for (const auto& [from_ms, through_ms] : contents.Restorable()) {
     for (WallMs date_ms = from_ms; date_ms <= through_ms; date_ms += 100) {
-      refused += FindsPoint(run, date_ms) ? 0 : 1;
+      auto found = run.Attempt(FindRestorePoint(run.store, contents, {date_ms}, run.progress));
+      if (!found.ok() || found->Doubt()) refusal = found.ok() ? "in doubt" : found.error().what();
     }
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal, ""), "did not all follow one clock");
 }
 
 }  // namespace

@@ -127,7 +127,10 @@ INSTANTIATE_TEST_SUITE_P(BeforeFinalizing, OpenBugOfGivenUpEntries,
 TEST_P(OpenBugOfGivenUpEntries, AStandbyThatKeepsThemIsNotRefused) {
   run.Must(run.BackUpFrom(run.primary()));
   const Result<> at_standby = run.Attempt(run.BackUp());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(at_standby.Is(Fault::kRefused)), "at_standby");
+  // It is taken for a standby that lags.
+  const std::string said = at_standby.ok() ? "" : at_standby.error().what();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(at_standby.Is(Fault::kRefused)) << said,
+                          "has not come as far");
 }
 
 }  // namespace

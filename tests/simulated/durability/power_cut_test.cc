@@ -279,6 +279,37 @@ TEST(LossOfMany, HoldsWritesUpOnceAndOnlyIfFewerThanSixAreLeft) {
   EXPECT_LT(LongestWriteAfterLosing(8), 11s);
 }
 
+TEST(PowerCutOfFour, LosesNoWriteThatTwoDisksForget) {
+  for (const bool is_one_late : {false, true}) {
+    Scenario scenario(QuietSite(kCopies, 4));
+    Site& site = scenario.primary();
+    scenario.RunFor(kWidening);
+    scenario.Write(3);
+    scenario.RunFor(5s);
+    const std::vector<Node*> holders = scenario.Holders(site);
+    std::map<Node*, sim::Drive::Image> images;
+    for (Node* node : std::span(holders).first(kCopies.m)) {
+      images[node] = node->machine.drive().SyncedImage();
+    }
+    scenario.intercept = [&](const Message& message) {
+      return Fate{.lost = is_one_late && AppendsEntries(message) &&
+                          message.to.name == holders.back()->name()};
+    };
+    const Position last = scenario.Write();
+    if (!is_one_late) scenario.RunFor(100ms);
+    CutPower(site);
+    scenario.intercept = nullptr;
+    for (const auto& [node, image] : images) {
+      node->machine.drive().Restore(image);
+    }
+    BootAllBut(site, std::span(holders).subspan(kCopies.m, 1));
+    scenario.RunFor(30s);
+    site.BootStopped();
+    EXPECT_GE(scenario.ReadAll(site), last);
+    scenario.Finish();
+  }
+}
+
 TEST(OpenBug, ALogWaitsAfterAPowerCutThatTakesNodesOneByOne) {
   const std::string problem = ProblemAfterAPowerCut("abcdef", 30ms);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(problem, ""), "waiting for");
@@ -295,7 +326,7 @@ TEST(OpenBug, ALogWaitsAfterAPowerCutOfFourWithOneOff) {
   scenario.RunFor(20s);
   const std::optional<LogStatus> status = site.Status(Scenario::kLog);
   const bool is_writable = status && status->writable;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_writable), "is_writable");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_writable) << scenario.Describe(), "waiting for");
 }
 
 TEST(OpenBug, ALogWaitsAfterAPowerCutOfFiveWithTwoOff) {

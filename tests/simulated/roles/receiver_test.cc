@@ -118,7 +118,7 @@ TEST(OpenBug, AReceiverThatClaimsLostEntriesKeepsALogClosedAfterARestart) {
   scenario.primary().BootStopped();
   scenario.RunFor(30s);
   const bool is_served = scenario.primary().Owner(Scenario::kLog) != nullptr;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served) << scenario.Describe(), "was committed");
 }
 
 }  // namespace
