@@ -1,5 +1,6 @@
 // When the copy from before a reseed is kept, and when it goes.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cli/operate/branches.h"
@@ -151,6 +152,35 @@ TEST_F(UnfinishedReseed, ASecondIsRefusedIfAFinishedLogMustBeCopiedAgain) {
   *run.Attempt(DropBranch(console, OldCopy()));
   *Reseed();
   EXPECT_EQ(ValueIn(OldCopy().LogFor(Scenario::kLog)), held.value);
+}
+
+// Whether a second reseed is refused and leaves the site deposed, if the first seed ends while the
+// command is suspended after so many steps.
+bool IsLeftDeposedByARefusal(size_t steps) {
+  Plan plan = MakePlan(Topology::kPair, {1, 2});
+  plan.ceiling = FormatLevel::kCollections;
+  Scenario scenario(plan);
+  Site& old = scenario.primary();
+  Crowd crowd(scenario);
+  scenario.world().fabric().Cut("primary", "dr");
+  *crowd.Run(crowd.Promote(scenario.dr(), /*force=*/true));
+  scenario.RunFor(1s);
+  scenario.world().fabric().Heal();
+  scenario.intercept = [](const Scenario::Message& message) {
+    return Scenario::Fate{.lost = IsOfBatch(message) || message.method == SeedRows::kMethod};
+  };
+  *crowd.Run(crowd.Rejoin(old, scenario.dr(), /*reseed=*/true));
+  Command& again = crowd.Begin(crowd.Rejoin(old, scenario.dr(), /*reseed=*/true), steps);
+  scenario.intercept = nullptr;
+  scenario.RunFor(15s);
+  const Result<> outcome = crowd.Resume(again);
+  return FailedWith(outcome, Fault::kRefused, "from before an earlier reseed") &&
+         old.view().settings.IsFrozen();
+}
+
+TEST(OpenBug, ASecondReseedBeforeFinalizingIsRefusedAfterItHasStoppedTheMirror) {
+  const bool is_left = std::ranges::any_of(std::views::iota(1, 30), IsLeftDeposedByARefusal);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_left), "is_left");
 }
 
 }  // namespace
