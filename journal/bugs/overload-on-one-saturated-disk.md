@@ -11,8 +11,10 @@ An idle fellow that had yet to notice a burst seemed quick. And an idle node sti
 **Fix** Every period adds a sample, which may say that nothing was timed. A fellow counts only if it has timed its disk in four of the last eight periods, and it starts to probe when a node that doubts its own disk asks.
 None of the five shapes then shunned a node. Fourteen real nodes on one file system, which was frozen in such bursts, were shunned 14 times before and never after, in one run each. The benchmark was not run again, so it may have had other causes too.
 
+That fix at first hid a slow disk whose commits were over a second apart, since too few periods were late. The full CI showed it. A node now probes in the periods after a late one too.
+
 **Cost** Among idle fellows, a slow disk is shunned about a second later. Each of them syncs four small probes a second while it is asked. The question has a new field, which 0.4.0 ignores.
 
 **Left** The lag is a matter of speed. Syncs took 0.5 to 1 s at p99, and a write waits for about four of them in turn. With the data in memory, the same build did 101% and lagged 0.6 s. See [twice the peak](../twice-the-peak.md).
 
-**Test** `OneSaturatedDisk.ShunsNoNode`, which failed before, and `SlowDisk.IsMarkedThoughItsFellowsAreIdle`.
+**Test** `OneSaturatedDisk.ShunsNoNode`, which failed before, `SlowDisk.IsMarkedThoughItsFellowsAreIdle` and `SlowDisk.IsMarkedThoughCommitsAreRare`.

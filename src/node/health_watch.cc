@@ -25,6 +25,7 @@ constexpr Duration kBacklogLag = 500ms;
 // Ten times what a loop waits on a machine with cores to spare.
 constexpr Duration kStarvedWait = 2ms;
 constexpr Duration kIdleProbeGap = 2s;
+constexpr size_t kDoubtPeriods = 2;
 constexpr size_t kIdleProbeBytes = 512;
 constexpr Duration kFailedProbe = 1min;
 
@@ -164,8 +165,11 @@ std::optional<Duration> HealthWatch::TakeDiskWait() {
   std::optional<Duration> wait = std::max(of_commits, std::exchange(probed_, std::nullopt));
   if (probing_since_) wait = std::max(wait, std::optional(Now() - *probing_since_));
   if (wait) disk_sampled_ = Now();
+  // Probes fill the periods between rare commits, which would otherwise be too few to stand out.
+  const Duration lately =
+      std::max(wait.value_or(0s), delays_.Reached(Symptom::kDisk, 1, kDoubtPeriods));
   const bool doubted = Self().warming || Now() < disk_compared_until_ ||
-                       (!Self().slow && wait >= FloorOf(Symptom::kDisk));
+                       (!Self().slow && lately >= FloorOf(Symptom::kDisk));
   if (!of_commits && !probing_since_ && (doubted || Now() >= disk_sampled_ + kIdleProbeGap)) {
     scope_.Spawn(ProbeIdleDisk());
   }
