@@ -9,7 +9,7 @@
 **Fix** A request with more hints than that hands them all to its transaction. `HintsInParts` follows the reads through them, and about 2 MiB of rows are fetched side by side at a time. So it serves every command that has hints, and transactions. A request with a script is left as it was, since the fetches would count against its time.
 The `SET` then waited 7.9 s. It waited 8.3 s beside a transaction of as many `DEL`s, and 7.8 s beside an `HDEL` of as many fields. The same keys took 6.7 s as 25 commands, so little more is to be had from the reads.
 
-**Cost** Such a request takes about 56 bytes more for each key while it runs, and about a microsecond more for each key that needed no read. A million keys took a node of 256 MiB from 225 to 272, and a test of its memory failed. Keeping only the first 262,144 hints still gave up to 257. So a request of over 524,288 arguments is left as it was.
+**Cost** Such a request takes about 56 bytes more for each key while it runs. It is slower if its rows were cached: with 300,000 names, `DEL` took 0.6 s instead of 0.3, and `HSET` 1.6 instead of 0.4. A million keys took a node of 256 MiB from 225 to 272, and a test of its memory failed. Keeping only the first 262,144 hints still gave up to 257. So a request of over 524,288 arguments is left as it was.
 
 **Left** The log still waits for those reads, and the very longest requests still read one by one. These were considered, by reasoning only:
 

@@ -167,8 +167,10 @@ void Call::Run(const Command& command) const {
     reply.ReturnTo(start);
     throw;
   }
-  // A transaction or script is stopped as it grows. Its end is checked exactly.
-  if (command.writes() && std::bit_width(data.effects().size()) > std::bit_width(bytes_before)) {
+  // A transaction or script is stopped as it grows, and before it can read a value of its own that
+  // is too long. Its end is checked exactly.
+  const size_t bytes = command.writes() ? data.effects().size() : 0;
+  if (std::bit_width(bytes) > std::bit_width(bytes_before) || bytes > bytes_before + limits.value) {
     limits.Check(data.effects(), data.read_sizes());
   }
   if (command.dictates && data.effects().size() == bytes_before) {

@@ -173,7 +173,7 @@ std::optional<Parser::Found> Parser::TakeBulkHeader(bool trusted) {
     return Drop("request exceeds the limit of 1048576 arguments");
   }
   const SizeLimits limits =
-      std::cmp_greater(*size, limits_.value) && NamesStoredElement() ? SizeLimits() : limits_;
+      next_ - start_ + *size > limits_.value && NamesStoredElement() ? SizeLimits() : limits_;
   // A script or a dump may be longer than a value.
   if (std::cmp_greater(*size, std::min(kMaxValueBytes, limits.entry))) {
     return Drop(fmt::format("argument exceeds the limit of {}, or 64 KiB for a key",
@@ -190,7 +190,7 @@ std::optional<Parser::Found> Parser::TakeBulkHeader(bool trusted) {
 bool Parser::NamesStoredElement() const {
   if (places_.empty()) return false;
   const BytesView name = BytesView(buffer_).substr(start_ + places_[0].offset, places_[0].size);
-  return (places_.size() == 3 && Is(name, "lrem")) || (places_.size() == 2 && Is(name, "lpos"));
+  return (places_.size() == 3 && Is(name, "lrem")) || (places_.size() >= 2 && Is(name, "lpos"));
 }
 
 std::optional<Parser::Found> Parser::TakeBulk() {

@@ -97,6 +97,23 @@ TEST_F(SmallerNodeTest, ManyShortMembersCanMoveToALongKey) {
   EXPECT_EQ(Connect().Ask("RENAME b {b}" + Bytes(500, 'k')), "+OK");
 }
 
+TEST_F(SmallerNodeTest, ALongerElementCanBeFoundWithOptions) {
+  Store({"RPUSH", "b", "first", long_value_});
+  Caller& caller = Connect();
+  caller.SendBytes(Encode({"LPOS", "b", long_value_, "RANK", "1"}));
+  EXPECT_EQ(caller.Replies(), ":1");
+}
+
+TEST_F(SmallerNodeTest, ARequestCannotLiftItsLimitsByReadingWhatItHasWritten) {
+  Store({"SET", "b", Bytes(400 * kKiB, 'v')});
+  Caller& caller = Connect();
+  caller.Send("MULTI;GET b");
+  for (const size_t bytes : {400, 400, 400, 600}) {
+    caller.SendBytes(Encode({"SET", "{b}2", Bytes(bytes * kKiB, 'v')}));
+  }
+  EXPECT_THAT(caller.Ask("STRLEN {b}2;EXEC;EXISTS {b}2"), EndsWith("storage.memory :0"));
+}
+
 TEST(SizeLimits, LetDeletesOfAnySizePass) {
   Bytes effects;
   while (effects.size() < 4 * kMiB) {
