@@ -16,11 +16,11 @@ constexpr int kMeasuresBeforeSharing = 3;
 uint64_t InBlocks(uint64_t bytes) { return (bytes + kBlockBytes - 1) / kBlockBytes * kBlockBytes; }
 uint64_t Beyond(uint64_t bytes, uint64_t limit) { return bytes - std::min(bytes, limit); }
 
-uint64_t SizeOf(Disk& disk, const std::string& path) try {
+std::optional<uint64_t> SizeOf(Disk& disk, const std::string& path) try {
   return disk.OpenToRead(path)->Size();
 } catch (const Error& error) {
   if (error.fault() != Fault::kNotFound) throw;
-  return 0;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -68,7 +68,7 @@ void Ballast::MakeFolder(const std::string& path) {
 }
 
 void Ballast::Remove(const std::string& path) {
-  const uint64_t bytes = held_ < wanted_ ? InBlocks(SizeOf(*disk_, path)) : 0;
+  const uint64_t bytes = held_ < wanted_ ? InBlocks(SizeOf(*disk_, path).value_or(0)) : 0;
   if (bytes == 0) return WithRoom(0, [&] { disk_->Remove(path); });
   TakeBack();  // For the file before it.
   const uint64_t free = disk_->FreeBytes();
@@ -82,7 +82,9 @@ void Ballast::Remove(const std::string& path) {
 
 uint64_t Ballast::FreeBytes() {
   const std::lock_guard lock(mutex_);
-  held_ = SizeOf(*disk_, kPath);
+  const std::optional<uint64_t> size = SizeOf(*disk_, kPath);
+  held_ = size.value_or(0);
+  exists_ = size.has_value();
   return disk_->FreeBytes() + held_;
 }
 
@@ -158,7 +160,7 @@ Task<> Ballast::Measure(DiskSpace& space) {
 
 uint64_t Ballast::WantedBytes(const DiskSpace& space, uint64_t free) const {
   const uint64_t reserve = space.reserve();
-  const uint64_t before = std::max(wanted_.load(), held_.load());
+  uint64_t before = std::max(wanted_.load(), held_.load());
   if (!space.counted()) return before;
   const bool is_near_full = free < 2 * reserve;
   // With less data, no deletes could bring the reserve back.
@@ -166,6 +168,8 @@ uint64_t Ballast::WantedBytes(const DiskSpace& space, uint64_t free) const {
   const uint64_t whole = InBlocks(reserve / 8 * 6);
   const uint64_t shared = InBlocks(reserve / 8 * 5);
   if (before == 0 && space.used() < reserve) return 0;
+  // A restart forgets how much of the file was lent.
+  if (exists_) before = std::max(before, shared);
   if (measures_without_room_ >= kMeasuresBeforeSharing) return std::min(before, shared);
   // Other nodes may share the disk, and need what is left.
   if (is_near_full) return std::min(before, whole);

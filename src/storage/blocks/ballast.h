@@ -62,6 +62,7 @@ class Ballast final : public Disk, public std::enable_shared_from_this<Ballast> 
   std::atomic<uint64_t> wanted_ = 0;
   // What the node leaves free while it has the file, since etcd and other nodes may need that.
   std::atomic<uint64_t> margin_ = 0;
+  std::atomic<bool> exists_ = false;  // Even if it is empty.
   std::atomic<bool> may_run_short_ = false;
   int measures_without_room_ = 0;  // In a row. Only for the loop.
 };

@@ -144,6 +144,18 @@ TEST_F(BallastTest, IsRefilledOnlyAfterTheFreeRoomThatAMergeTook) {
   EXPECT_GE(DeviceFree(), free - 8 * kKiB);
 }
 
+TEST_F(BallastTest, TakesBackWhatItHadLentBeforeARestart) {
+  drive_.capacity = drive_.UsedBytes();
+  ASSERT_TRUE(AddTable(10, kMiB / 2, Priority::kCompaction));
+  rig_.node.Crash();
+  rig_.Start();
+  RunFor(2s);
+  Remove({TableId(0)});
+  drive_.capacity = drive_.UsedBytes();
+  RunFor(2s);
+  EXPECT_GE(drive_.Files().at("reserve"), kMiB / 2);
+}
+
 TEST_F(BallastTest, IsFoundAgainAfterARestartOnAFullDisk) {
   rig_.node.LosePower();
   drive_.capacity = drive_.UsedBytes();
