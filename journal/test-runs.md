@@ -348,7 +348,7 @@ Then 11,000 more seeds passed, on three commits up to eaf30067. Of the other sui
 
 They begin at 2,000,001, and three failed. A model traced those, and mended none.
 
-- **2009340: three copies in one rack.** A holder is carried to the other rack. An owner whose view is older than that rebuilds a copy there too, so for 2.2 s all copies are in one rack. Repair then spreads them again.
+- **2009340: [three copies in one rack](bugs/rebuild-misses-a-change-of-domain.md).** A holder is carried to the other rack. An owner whose view is older than that rebuilds a copy there too, so for 2.2 s all copies are in one rack. Repair then spreads them again.
   A move just after the rebuild would have done the same. The monitor excuses a holder that has moved, but not the extent that is left once that holder is dropped.
 - **2010059: no log opens.** A machine dies for good before the cluster is founded, and the new nodes [wait for it](bugs/founder-goes-on-beside-a-silent-node.md). The simulated operator does not take it out of their files.
 - **2010395: out of CPU time.** Like 1008386, it has 80 logs. It passes with no limit.
