@@ -7,15 +7,14 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 [What is open in 0.4.1](../open-in-0.4.1.md) also has the parts that fixes left.
 
 - [A 3x site of four nodes serves nothing after a power cut if one stays off (open)](four-nodes-wait-after-a-power-cut.md)
-- [A second reseed keeps no copy of a log that the first had finished (open)](second-reseed-keeps-no-copy-of-a-finished-log.md)
 - [On a site with too few cores, excess writes wait in their clients (open)](excess-writes-wait-in-their-clients.md)
-- [One write of very many keys that are not cached stops its log (open)](write-of-many-cold-keys-stops-a-log.md)
+- [One write of very many keys that are not cached stops its log (partly open)](write-of-many-cold-keys-stops-a-log.md)
 - [After a power cut, a 3x log waited for holders that stayed off (open below six nodes)](3x-log-waits-after-a-power-cut.md)
 - [A 3x log waits after a power cut that takes its nodes one by one (open below ten nodes)](3x-log-waits-after-an-uneven-power-cut.md)
 - [A 3x log waits after a power cut of six nodes in uneven domains (open)](3x-log-waits-in-uneven-domains.md)
 - [Commits through streams add two waits (partly open)](streams-add-two-waits.md)
 - [Disks with no room for the smallest merge stayed full (partly open)](disks-too-full-for-any-merge.md)
-- [On one saturated disk, overload lags by seconds and can shun nodes (open)](overload-on-one-saturated-disk.md)
+- [Overload on one saturated disk shunned nodes](overload-on-one-saturated-disk.md)
 - [On `3x`, `recover` waited with one node emptied and one dead (partly open)](recover-waits-with-one-node-emptied-and-one-dead.md)
 - [`harbor up` with 600 or 1,000 nodes does not come up on 32 cores (partly open)](up-with-a-thousand-nodes.md)
 - [A clone of a standby confirms what the original lacks](a-clone-confirms-for-the-original.md)
@@ -32,6 +31,17 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [A source forgot its peer's watermark when its log moved (partly open)](source-forgets-a-watermark-when-its-log-moves.md)
 - [An upgrade from 0.3.0 can leave an outage unmeasured (open)](standby-from-0.3.0-has-no-lead.md)
 - [A wait in a later packet can confirm before its unawaited write (no fix exists)](wait-in-a-later-packet-misses-its-write.md)
+- [A receiver could stop its source's log (partly open)](a-receiver-stops-a-log.md)
+- [A backup lists times that a restore refuses (open)](backup-lists-times-that-it-refuses.md)
+- [A founder went on beside a silent node (partly open)](founder-goes-on-beside-a-silent-node.md)
+- [Many reads of thousands of keys pass a small memory (open)](long-reads-pass-a-small-memory.md)
+- [An old peer stops a primary again for a loss that it accepted (open)](old-peer-stops-a-primary-for-an-accepted-loss.md)
+- [`recover` waits for a node that was off while the others restarted (open)](roll-call-is-not-renewed-below-full-width.md)
+- [A second reseed is refused after it has stopped the mirror (open)](second-reseed-is-refused-too-late.md)
+- [A rebuild misses that a holder has changed its domain (open)](rebuild-misses-a-change-of-domain.md)
+- [A receiver that rejoined could not go on with its backup](rejoined-receiver-ends-its-backup.md)
+- [A promoted peer forgot that the two sites' dates had differed](promoted-peer-forgets-that-the-dates-differed.md)
+- [After a restore of etcd, a former owner could move its rival's pointer](former-owner-moves-its-twins-pointer.md)
 
 ## 1. Role changes committed on stale checks
 
@@ -730,3 +740,9 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [A program that filled a disk slowly got the whole reserve](slow-filler-gets-the-whole-reserve.md)
 - [A standby was read short while its nodes started](standby-is-read-short-while-its-nodes-start.md)
 - [A landing stream kept its old level until it moved](stream-keeps-its-old-level.md)
+- [A second agent's base hid times that the first had stored](later-base-hides-an-earlier-time.md)
+- [Every node exited when etcd went back to before a `recover`](nodes-exit-when-etcd-goes-back-past-a-recover.md)
+- [A restart on a full disk lost the lent part of the reserve](restart-on-a-full-disk-loses-the-reserve.md)
+- [A second reseed kept no copy of a log that the first had finished](second-reseed-keeps-no-copy-of-a-finished-log.md)
+- [A standby ignored a stream that could not be sure of its end](standby-ignores-a-streams-doubt.md)
+- [A standby with tight disks held back even its slowest log](tight-standby-holds-back-its-slowest-log.md)
