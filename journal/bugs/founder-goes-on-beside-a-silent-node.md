@@ -15,4 +15,4 @@ We designed a rule that makes no logs until every listed node has joined, which 
 
 **Test** `Founders.*`, which failed before, and `OpenBug.AClusterIsFoundedBesideNodesThatRefuseConnections`.
 
-**Cost** A new primary does not start while a node in its file hangs. The operator brings that back, or takes it out of the file.
+**Cost** A new primary does not start while a node in its file hangs. The operator brings that back, or takes it out of the file. The simulated operator does so too, since seed 2010059 destroys a machine before the founding.

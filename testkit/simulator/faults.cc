@@ -109,6 +109,21 @@ Task<> Faults::Run() {
   }
 }
 
+// A primary's founders wait for a node that never joined, until they restart without it.
+void Faults::UnlistLostFounders(Site& site) {
+  if (&site != &deployment_.sites().front() || limits_ == Limits::kLostEtcd) return;
+  const View view = site.view();
+  if (view.OwnerOf(LogId{0}).epoch != Epoch{}) return;
+  bool is_file_new = false;
+  for (Node& node : site.nodes()) {
+    if (!node.gone || view.Find(node.id()) != nullptr) continue;
+    is_file_new |= !std::exchange(node.unlisted, true);
+  }
+  for (Node& node : site.nodes()) {
+    if (is_file_new && node.machine.running() && node.core == nullptr) site.Boot(node);
+  }
+}
+
 void Faults::Heal() {
   spdlog::info("HEAL");
   ambush_.reset();
@@ -121,6 +136,7 @@ void Faults::Heal() {
     for (Node& node : site.nodes()) {
       node.machine.drive().SetTripwire(0, nullptr);
     }
+    UnlistLostFounders(site);
     site.BootStopped();
   }
 }

@@ -47,6 +47,7 @@ class Faults {
   Task<> Run();
   sim::Fabric::Fate Intercept(const sim::Fabric::Message& message);
   void Spring(const sim::Host& host, sim::Fabric::Fate& fate);
+  void UnlistLostFounders(Site& site);
   // Whether no stripe can have more than m blocks on the nodes that have lost data.
   bool BearsLosses(Site& site, const Node* one_more = nullptr) const;
   // Whether the node may lose synced data now. If so, it counts as having done that.

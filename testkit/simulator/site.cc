@@ -226,6 +226,7 @@ CoreOptions Site::OptionsFor(const Node& node) const {
   options.self.ceiling = node.ceiling;
   options.moved = node.starts_with_moved;
   for (size_t number = 0; number < plan_.nodes; ++number) {
+    if (number < nodes_.size() && nodes_[number].unlisted) continue;
     const std::string listed = plan_.NodeName(number);
     options.listed_nodes.push_back({listed + ":1", {.node = NodeIdOf(listed)}});
   }

@@ -14,6 +14,7 @@ struct Node {
   sim::Machine& machine;
   Core* core = nullptr;            // Null until it has started, and once its process has ended.
   bool gone = false;               // For good.
+  bool unlisted = false;           // An operator has taken it out of the cluster's file.
   const Node* original = nullptr;  // Of a twin.
   // To another failure domain, ever: a table that was placed before may be finished much later.
   bool moved = false;
