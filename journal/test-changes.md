@@ -981,9 +981,9 @@ a commit through streams with no wait, and directories that stay put. Two leave 
 
 | Change | Verdict | What would restore or mend it |
 | --- | --- | --- |
-| A seed's 120 s count CPU time, not real time. | **Weaker,** and changed after three seeds had failed. The old limit was wrong to count the wait for a core. A loop still fails, and so would seed 1008386, but a seed that blocks now hangs. | A stricter form exists: limit real time less the wait for a core, which `/proc/self/schedstat` gives. A second, longer limit on real time would at least end a hang. |
-| The watch of grants ignores a change of `since`. | **Weaker.** The old check was wrong for a standby, whose heir now raises it. But any change passes, also in a primary's own grant. | Allow only a rise, and only in a standby's grant. |
-| The simulated operator drops the old copy when `rejoin` advises that. | **Weaker.** The old operator was wrong to ignore the advice. But a needless refusal now passes every seed. So does one that comes after the site has stopped taking entries, which has no expected failure. | Allow it only where the refusal has a cause. |
+| A seed's 120 s count CPU time, not real time. | **Weaker,** and changed after three seeds had failed. The old limit was wrong to count the wait for a core. A loop still fails, and so would seed 1008386, but a seed that blocked would have hung. | A stricter form exists: limit real time less the wait for a core, which `/proc/self/schedstat` gives. A second, longer limit on real time would at least end a hang. |
+| The watch of grants ignores a change of `since`. | **Weaker.** The old check was wrong for a standby, whose heir now raises it. But any change passed, also in a primary's own grant. | Allow only a rise, and only in a standby's grant. |
+| The simulated operator drops the old copy when `rejoin` advises that. | **Weaker.** The old operator was wrong to ignore the advice. But a needless refusal then passed every seed. So did one that comes after the site has stopped taking entries, which had no expected failure. | Allow it only where the refusal has a cause. |
 | The three tests of `PowerCutOfFour` and `unanimity.pml` left with unanimous commits. | **Weaker.** Two tests demanded what only that design gave, and an expected failure replaces them. `rests.pml` has the rests. But `LosesNoWriteThatTwoDisksForget` was about safety, and its namesake has no case of four nodes. | Put it back, and start the last node before the read. |
 | `ChangingPeersStory` replaces a dead machine if too few are left for a stripe. | **Weaker in its faults,** with the same checks. The old test was wrong to demand that a command ends below full width. | |
 | `Witnesses.StopAClusterThatWasFounded...` crashes the nodes, where it cut their power. | As strict. Founders now wait for silent nodes, and `Founders.*` demand that. | |
@@ -993,10 +993,30 @@ a commit through streams with no wait, and directories that stay put. Two leave 
 | `arrears.pml`, `vouching.pml`, the planted bugs, and a second story for one seed in nine | Stricter. Each gains a case. What is owed in `arrears.pml` no longer falls, as in the program. | |
 | Each site has its own file of skew, and the harness waits for an etcd member that lists nobody yet. | As strict. The harness was wrong. | |
 | The ledger skips entries once a verdict has failed. `tests/formats/0.4.1.txt` reuses a field. Several tests moved into helpers. | As strict. The run has already failed, no release wrote that field, and the steps are the same. | |
-| New expected failures | All are strict. Four accept any reason: `ALogWaitsAfterAPowerCutOfFour...`, `AReceiverThatClaimsLostEntries...`, `AStandbyThatKeepsThemIsNotRefused` and `ATimeThatIsListedIsRefused...`. The others test the wrong result itself, name their reason, or have a twin that passes without the trigger. | Check the message. |
-| New: `test_the_export_of_a_filtered_old_copy...` | **May fail on a slow machine.** It slows the link before the peer is known to hold a copy, and a reseed then keeps none. | Wait until the peer is mirrored. |
-| New: `test_etcd_outlasts_a_full_disk...` | **May fail on a slow machine, rarely.** One read has only 2 s. After one failure it came to accept a start on a full disk, which is right, and it still demands the data. | Repeat that read. |
+| New expected failures | All are strict. Four accepted any reason: `ALogWaitsAfterAPowerCutOfFour...`, `AReceiverThatClaimsLostEntries...`, `AStandbyThatKeepsThemIsNotRefused` and `ATimeThatIsListedIsRefused...`. The others test the wrong result itself, name their reason, or have a twin that passes without the trigger. | Check the message. |
+| New: `test_the_export_of_a_filtered_old_copy...` | **May fail on a slow machine.** It slowed the link before the peer was known to hold a copy, and a reseed then keeps none. | Wait until the peer is mirrored. |
+| New: `test_etcd_outlasts_a_full_disk...` | **May fail on a slow machine, rarely.** One read had only 2 s. After one failure it came to accept a start on a full disk, which is right, and it still demands the data. | Repeat that read. |
 | New: `BusyLoop.IsVouchedForWhileItSpins` | **May fail on a very crowded machine.** It needs a fifth of a core in one of 100 tries. | |
 | `test_no_all_clear_is_given_while_an_open_log...` has a branch, and waits for the refusal and not for `status`. | Stricter. It also checks the advice. | |
 
-The mends in this table had not been made at b9eb8fce.
+The next review says what became of these requests.
+
+### The review up to ba1a8ae2
+
+A model that wrote none of these changes read every diff of a test, fixture and simulator check from b9eb8fce to ba1a8ae2. No Spin model changed.
+It built and ran nothing, so each risk of a chance failure comes from reading.
+
+Five of the last review's requests are met: only a standby's `since` may change, and only upward; `LosesNoWriteThatTwoDisksForget` is back, and starts the last node before the read;
+four expected failures check their message; the filtered export waits for its mirror; and the read from etcd is repeated. The first two rows below are met in part.
+The slack in `Rivalry` and `Crowd` remains, as do the risks in `BusyLoop` and the expected failure for five `3x` nodes.
+
+| Change | Verdict | What would restore or mend it |
+| --- | --- | --- |
+| A seed also has 1,200 s of real time. | Stricter, since a hang now ends. **Still weaker** than the first limit of 120 s. A seed near its CPU limit fails if it gets less than a tenth of a core. Seeds 1008386 and 2010395 still exceed the CPU limit. | Limit real time less the wait for a core. |
+| The simulated operator drops the old copy only before finalizing, or while a log is not refilled. | Stricter. **Still weaker** before finalizing, where any such refusal passes. An empty log, or one with no status, also counts as a cause. The [late refusal](bugs/second-reseed-is-refused-too-late.md) now has an expected failure. | Ask for a cause before finalizing too. |
+| When faults heal, the simulated operator unlists a machine that died before the founding, and restarts the waiting nodes. | **Weaker on availability,** and changed after seed 2010059 had failed. The old test was right for the old promise. This is a cost of [the fix](bugs/founder-goes-on-beside-a-silent-node.md), and a known issue. It applies only to the first primary, if log 0 never had an owner. There the restart would also hide a start that hangs for another reason. | |
+| `ExcuseWatermarks` is deleted. | As strict. Nothing called it. | |
+| `AStandbyThatKeepsThemIsNotRefused` names its reason. | Stricter. It shows that the run fails as if the standby lagged, and does not succeed. | |
+| `ATimeThatIsListedIsRefused...` names its reason. | Stricter. It checks only the last refusal. | |
+| New: `test_a_crowd_that_reads_many_stored_keys...`, a strict expected failure | **May fail on a slow machine, very rarely,** if its clients overlap so little that the node stays within 128 MiB. Its author saw 215 to 260 MiB in six runs. Any failed assertion counts as the bug, also in its set-up. | Raise an exception of its own for the peak. |
+| The other new tests | They use simulated time, so a slow machine does not change them. Their three expected failures name the wrong result or have a twin that passes. | |
