@@ -15,6 +15,13 @@ A fourth promoted the last site of a chain, which the primary never hears. A gap
 That model also booted the primary while the denying peer was down, which began a new spell and ended the denial. It now lasts through the reign. `LostDenier.*` failed before.
 
 **Left** A switchover or a promotion still ends the denial of a silent peer, which is no peer of the new primary. A term would have to name who denied it. `OpenBugOfDenials.ASwitchoverEndsOne` shows this.
+A fifth model found three more ways in which `settle-outage --yes` accepts a denied date, and expired a lease of an hour within seconds:
+
+- The last site of a chain inherits an open gap, which the primary wrote without hearing it. It marks only a gap that it adds itself. It would have to mark inherited ones at its promotion. See `OpenBugOfDenialsInAChain.ItsEndSettlesAnInheritedGap...`.
+- That site's clocks are corrected while it runs. Its date does not follow while its source agrees with the old one, so its stored lead shows no difference. It would have to store its denial, or pass it up the chain. See `OpenBugOfDenialsInAChain.ItsEndForgetsThatItsClocksWereCorrected`.
+- A branch has no peers, so its denial ends once the denier is silent. It would have to take its parent's. See `OpenBugOfDenials.ABranchForgetsThatOfASilentPeer`.
+
+They came in the last minutes before the release, so none of those changes was tried.
 
 **Test** `Gap.IsNotBoundedByADateThatThePromotedPeerDeniedBeforeIt`, which failed before. `Gap.IsNotBoundedByADateThatOneOfTwoPeersDenied` fails if only the last peer that was heard counts.
 

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "testkit/simulator/clocks_fixture.h"
+#include "testkit/simulator/console.h"
 #include "testkit/simulator/lost_extents.h"
 
 namespace harbor::simulate {
@@ -244,12 +245,69 @@ TEST_F(LostDenier, ItsDenialOutlastsABootOfThePrimary) {
   EXPECT_TRUE(IsDeniedAt(clocks.primary()));
 }
 
+// Promotes "far" after a power cut of the other sites, and tries to settle by the dates.
+bool ChainsEndSettles(Clocks& clocks, bool boots_too) {
+  Site& far = clocks.site("far");
+  clocks.RunFor(20s);
+  for (Site& site : clocks.sites()) {
+    Clocks::Stop(site, /*new_boot=*/boots_too || &site != &far);
+  }
+  far.BootStopped();
+  Operator user(clocks);
+  user.SetFarApart();
+  user.Complete("promote", [&] { return user.Promote(far, false); });
+  clocks.SetFor(far, "later", 1h);
+  return clocks.SettleOutage(far).ok();
+}
+
+// The primary, which never hears "far", opens the gap.
+bool SettlesAnInheritedGap(bool boots_again) {
+  Clocks clocks(TwoLogs(Topology::kChain));
+  Clocks::Skew(clocks.site("far"), 10h);
+  clocks.Restart(clocks.site("far"), /*new_boot=*/true);
+  clocks.RunFor(10s);
+  for (Site& site : clocks.sites()) {
+    Clocks::Stop(site, /*new_boot=*/true);
+  }
+  std::ranges::for_each(clocks.sites(), &Site::BootStopped);
+  clocks.SetFor(clocks.primary(), "other", 1h);
+  return ChainsEndSettles(clocks, boots_again);
+}
+
 using OpenBugOfDenials = LostDenier;
 
 TEST_F(OpenBugOfDenials, ASwitchoverEndsOne) {
   Operator user(clocks);
   user.Complete("switchover", [&] { return user.Switchover(clocks.primary(), clocks.dr()); });
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(IsDeniedAt(clocks.dr())), "IsDeniedAt");
+}
+
+TEST_F(OpenBugOfDenials, ABranchForgetsThatOfASilentPeer) {
+  Site& site = clocks.primary();
+  Console console(site);
+  const LogId branch =
+      clocks.Attempt(clocks.drills().Create(site, console, "drill"))->LogFor(Clocks::kLog);
+  ASSERT_TRUE(IsDeniedAt(site));
+  const Gaps gaps = StateOf(clocks, site, branch).history.terms.back().gaps;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(gaps.date_is_denied), "date_is_denied");
+}
+
+TEST(OpenBugOfDenialsInAChain, ItsEndSettlesAnInheritedGapAfterAnotherBoot) {
+  const bool settles = SettlesAnInheritedGap(/*boots_again=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(settles), "settles");
+}
+
+TEST(OpenBugOfDenialsInAChain, ItsEndSettlesAnInheritedGapAfterARestart) {
+  const bool settles = SettlesAnInheritedGap(/*boots_again=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(settles), "settles");
+}
+
+TEST(OpenBugOfDenialsInAChain, ItsEndForgetsThatItsClocksWereCorrected) {
+  Clocks clocks(TwoLogs(Topology::kChain));
+  Clocks::Skew(clocks.site("far"), 10h);
+  clocks.RunFor(20s);
+  const bool settles = ChainsEndSettles(clocks, /*boots_too=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(settles), "settles");
 }
 
 TEST(Gap, IsSettledByDatesAtTheEndOfAChainOnlyIfItsClocksHadAgreed) {
