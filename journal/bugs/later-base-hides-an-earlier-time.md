@@ -10,6 +10,9 @@
 
 **Test** `CoveredWrites.ATimeStaysThoughAnotherAgentFinishesItsBaseLater`, which failed before. The seed passes unchanged.
 
+**A bug of the fix** At first it took an account of any reign. A model that tested it restored a deposed primary's writes that way. The account must now be of the same reign, and name the same accepted loss.
+`CoveredWrites.NoTimeComesFromADeposedPrimaryThatFinishedTheBaseFirst` failed before that, and the tester's script now passes.
+
 **Cost** Such a time costs a read of all later manifests.
 
-**Left** `list` leaves those times out, and `verify` does not read the rows of such an account unless the default restore needs them.
+**Left** Such a time is still refused if the roles changed between the two agents. `list` leaves those times out, and `verify` does not read the rows of such an account unless the default restore needs them.

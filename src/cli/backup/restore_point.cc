@@ -116,6 +116,13 @@ Task<BackupContents> WithAllDated(ObjectStore& store, BackupContents contents, T
   co_return contents;
 }
 
+// Whether the ends of two chains of one reign name different accepted losses, or only one names
+// any.
+bool MayBeForks(const Chain& one, const Chain& other) {
+  return one.IsWhole() && other.IsWhole() && one.reign == other.reign &&
+         IdLike(one.end.term, 0) != IdLike(other.end.term, 0);
+}
+
 bool WasBaseUnderWay(const Chain& chain, WallMs date_ms) {
   const BaseCursor& base = chain.base;
   const int64_t early_ms = base.ready_date_ms - date_ms;
@@ -139,6 +146,9 @@ Task<BackupContents> WithEarlierBases(ObjectStore& store, BackupContents content
       const auto& accounts = manifest->chains[one.log];
       const auto account = accounts.find(one.chain.began);
       if (account == accounts.end()) continue;
+      // Its entries may have been given up.
+      if (account->second.reign != one.chain.reign || MayBeForks(account->second, one.chain))
+        continue;
       Chain& best = contents.chains.at(one.log).at(one.chain.began);
       if (account->second.base.ready.position < one.chain.base.ready.position &&
           DepthMs(account->second, date_ms) > DepthMs(best, date_ms)) {
@@ -147,13 +157,6 @@ Task<BackupContents> WithEarlierBases(ObjectStore& store, BackupContents content
     }
   }
   co_return contents;
-}
-
-// Whether the ends of two chains of one reign name different accepted losses, or only one names
-// any.
-bool MayBeForks(const Chain& one, const Chain& other) {
-  return one.IsWhole() && other.IsWhole() && one.reign == other.reign &&
-         IdLike(one.end.term, 0) != IdLike(other.end.term, 0);
 }
 
 // Chains that began before kSafeguards store only dates, and clocks may be set back across a loss.

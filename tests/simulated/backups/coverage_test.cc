@@ -49,13 +49,35 @@ TEST(CoveredWrites, ALaterReignWinsOverALaterDate) {
   EXPECT_EQ(run.ValueAt(run.fresh()), kept.value);
 }
 
-TEST(CoveredWrites, ATimeStaysThoughAnotherAgentFinishesItsBaseLater) {
-  Backups run;
+void LeaveABaseUnfinished(Backups& run) {
   run.WriteToAll(50);
   run.commands.Spawn(run.BackUp({.every = 1s, .bytes_per_second = 100}));
   run.Await("a part of the base", [&] { return run.ChainsOf(Scenario::kLog) > 0; });
   run.commands.Cancel();
   ASSERT_FALSE(run.Contents().chains.at(Scenario::kLog).begin()->second.IsWhole());
+}
+
+TEST(CoveredWrites, NoTimeComesFromADeposedPrimaryThatFinishedTheBaseFirst) {
+  Backups run;
+  ASSERT_NO_FATAL_FAILURE(LeaveABaseUnfinished(run));
+  auto unfinished = run.store.objects;
+  PromoteDr(run);
+  run.Must(run.BackUpFrom(run.primary()));
+  const Backups::Mark given_up = run.Change(run.primary());
+  run.RunFor(2s);
+  run.Must(run.BackUpFrom(run.primary()));
+  run.Change(run.dr(), 200);
+  run.RunFor(2s);
+  std::swap(unfinished, run.store.objects);
+  run.Must(run.BackUp());
+  run.store.objects.merge(unfinished);
+  EXPECT_TRUE(
+      FailedWith(run.Attempt(run.Restore({.time = {given_up.date_ms}})), Fault::kNotFound, ""));
+}
+
+TEST(CoveredWrites, ATimeStaysThoughAnotherAgentFinishesItsBaseLater) {
+  Backups run;
+  ASSERT_NO_FATAL_FAILURE(LeaveABaseUnfinished(run));
   auto unfinished = run.store.objects;
   run.Must(run.BackUp());
   const Backups::Mark early = run.Change(run.primary());
