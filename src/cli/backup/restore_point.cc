@@ -123,18 +123,17 @@ bool MayBeForks(const Chain& one, const Chain& other) {
          IdLike(one.end.term, 0) != IdLike(other.end.term, 0);
 }
 
-bool WasBaseUnderWay(const Chain& chain, WallMs date_ms) {
-  const BaseCursor& base = chain.base;
-  const int64_t early_ms = base.ready_date_ms - date_ms;
-  return chain.IsWhole() && early_ms > -Chain::kMarginMs &&
-         early_ms <= base.ready_ms - base.start.time_ms + Chain::kMarginMs;
+// The base's own span cannot bound this, since a log's time stands still in an outage.
+bool WasWholeOnlyAfter(const Chain& chain, WallMs date_ms) {
+  return chain.IsWhole() && chain.base.ready_date_ms - date_ms > -Chain::kMarginMs;
 }
 
 // Two agents may each finish one base. The contents have only the account that has come further,
 // though the other may have been whole earlier.
 Task<BackupContents> WithEarlierBases(ObjectStore& store, BackupContents contents, WallMs date_ms) {
   std::vector<Trail> late = TrailsOf(contents.chains);
-  std::erase_if(late, [date_ms](const Trail& one) { return !WasBaseUnderWay(one.chain, date_ms); });
+  std::erase_if(late,
+                [date_ms](const Trail& one) { return !WasWholeOnlyAfter(one.chain, date_ms); });
   for (const RoundId& round : contents.rounds) {
     const auto may_have = [&round](const Trail& one) {
       return round.logs.Has(one.log) && round >= one.chain.began;

@@ -75,7 +75,7 @@ TEST(CoveredWrites, NoTimeComesFromADeposedPrimaryThatFinishedTheBaseFirst) {
       FailedWith(run.Attempt(run.Restore({.time = {given_up.date_ms}})), Fault::kNotFound, ""));
 }
 
-TEST(CoveredWrites, ATimeStaysThoughAnotherAgentFinishesItsBaseLater) {
+void FinishABaseTwice(Duration outage) {
   Backups run;
   ASSERT_NO_FATAL_FAILURE(LeaveABaseUnfinished(run));
   auto unfinished = run.store.objects;
@@ -83,6 +83,14 @@ TEST(CoveredWrites, ATimeStaysThoughAnotherAgentFinishesItsBaseLater) {
   const Backups::Mark early = run.Change(run.primary());
   run.RunFor(2s);
   run.Must(run.BackUp());
+  if (outage > 0s) {
+    Clocks::Stop(run.primary(), /*new_boot=*/true);
+    Clocks::Stop(run.dr(), /*new_boot=*/true);
+    run.RunFor(outage);
+    run.primary().BootStopped();
+    run.dr().BootStopped();
+    run.RunFor(10s);
+  }
   run.Change(run.primary());
   run.RunFor(2s);
   std::swap(unfinished, run.store.objects);
@@ -93,6 +101,12 @@ TEST(CoveredWrites, ATimeStaysThoughAnotherAgentFinishesItsBaseLater) {
   run.Must(run.Restore({.time = {early.date_ms}, .logs = LogRange{1, 1}}));
   run.Must(run.Restore());
   EXPECT_EQ(run.ValueAt(run.fresh()), early.value);
+}
+
+TEST(CoveredWrites, ATimeStaysThoughAnotherAgentFinishesItsBaseLater) { FinishABaseTwice(0s); }
+
+TEST(CoveredWrites, ATimeStaysThoughAnotherAgentFinishesItsBaseAfterAnOutage) {
+  FinishABaseTwice(10min);
 }
 
 TEST(CoveredWrites, ARunThatALaterReignOvertakesFails) {

@@ -1,5 +1,7 @@
 // More than m disks lose a part of a landing stream that a primary's logs commit in.
 
+#include <gtest/gtest-spi.h>
+
 #include "cli/operate/loss_request.h"
 #include "cli/operate/lost_streams.h"
 #include "mirror/messages.h"
@@ -317,6 +319,25 @@ TEST_P(StandbysStream, ThatLeftNoTraceIsNoticedByTheSource) {
   const std::optional<LogStatus> lost = FindLost(dr(), kLog);
   ASSERT_TRUE(lost) << scenario_->Describe();
   EXPECT_NE(lost->problem.find(fmt::format("knows that {} was", last)), std::string::npos);
+}
+
+class OpenBugOfAStandbysStream : public StandbysStream {};
+INSTANTIATE_TEST_SUITE_P(OwnerLives, OpenBugOfAStandbysStream, testing::Values(false));
+
+TEST_P(OpenBugOfAStandbysStream, AnOpenLogIgnoresItsDoubtBelowFullWidth) {
+  StartApart();
+  scenario_->monitor().AllowGoingBack(dr());
+  const Position last = RestartHolders(/*forget=*/true);
+  const Node* owner = &scenario_->Owner(dr());
+  for (Node& node : dr().nodes()) {
+    if (&node != owner && &node != holders_.front()) dr().SetDuty(node, Duty::kDraining);
+  }
+  bool is_short = false;
+  for (const Instant end = Now() + 20s; Now() < end; scenario_->RunFor(50ms)) {
+    auto read = scenario_->TryOnce(dr(), Scenario::Request::kReadAll);
+    is_short = read.ok() && *read < last;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_short), "is_short");
 }
 
 TEST_P(StandbysStream, ThatLostNothingCostsOneTakeoverAndNoLaterOneAsksTheSource) {
