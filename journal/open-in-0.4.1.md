@@ -1,74 +1,74 @@
 # What is open in 0.4.1
 
-This is the state after the third batch of fixes. Models made every find and review. [Known issues](../docs/reference/known-issues.md) has the users' list. A star marks a bug that has no test which is expected to fail.
+This is the state at the release. Models made every find and review. [Known issues](../docs/reference/known-issues.md) has the users' list. A star marks a bug that has no test which is expected to fail.
+The last testers still found new bugs, so more remain.
 
 ## Losses and false confirmations
 
 - An old primary that is cut off takes writes, and [a bare wait can overtake its write](bugs/wait-in-a-later-packet-misses-its-write.md).
-- Before `upgrade finalize`: [an earlier promotion can win](bugs/a-sites-clocks-order-promotions.md), a refilling standby needs no `--force`\*, and [a backup can follow a given-up fork](bugs/backup-follows-the-fork-of-an-accepted-loss.md)\*.
-- [A clone confirms](bugs/a-clone-confirms-for-the-original.md) at the original's addresses, or at any before finalizing\*.
+- Before `upgrade finalize`, [an earlier promotion can win](bugs/a-sites-clocks-order-promotions.md), and a refilling standby needs no `--force`.
+- [A clone confirms](bugs/a-clone-confirms-for-the-original.md) at the original's addresses, or at any before finalizing.
 - [A cutover closes a replaced primary](bugs/cutover-closes-a-replaced-primary.md) that has only new replicas. A stricter rule refused ordinary ones.
-- [A second reseed keeps no copy of a finished log](bugs/second-reseed-keeps-no-copy-of-a-finished-log.md). Nothing was tried.
-- [A site that was put back](bugs/a-past-with-no-trace-in-reach-is-served.md) ignores a peer that was added later\*. [A fix is left to try](proofs-0.4.1.md).
+- [A site that was put back](bugs/a-past-with-no-trace-in-reach-is-served.md) serves its past until a witness speaks. [Twin owners](bugs/former-owner-moves-its-twins-pointer.md) can then move one pointer.
+- [Founders](bugs/founder-goes-on-beside-a-silent-node.md) pass over stopped nodes that have data, and over silent ones in a site of over 32\*.
 
 ## Wrong answers
 
-- [Watches](bugs/library-sends-a-watched-transaction-elsewhere.md), [scans](bugs/second-scan-on-a-connection-misses-a-move.md), [readers with no token](bugs/import-follows-across-a-fork.md) and [a backup's lost run](bugs/backup-without-its-newest-manifest.md) are narrowed again. Each page has what is left.
-- [A standby is read short](bugs/source-forgets-a-watermark-when-its-log-moves.md) after a minute with no entry.
-- Keys can expire early by 100 ms for an outage from before finalizing\*, and for 30 s after several small steps of the clocks\*.
+- [Watches](bugs/library-sends-a-watched-transaction-elsewhere.md), [scans](bugs/second-scan-on-a-connection-misses-a-move.md), [readers with no token](bugs/import-follows-across-a-fork.md) and [a backup's lost run](bugs/backup-without-its-newest-manifest.md) are narrowed. Each page has what is left.
+- A standby is read short [after a minute with no entry](bugs/source-forgets-a-watermark-when-its-log-moves.md), [after 5 s below full width](bugs/standby-is-read-short-while-its-nodes-start.md)\*, or [past a stream's doubt](bugs/standby-ignores-a-streams-doubt.md) there. The last has a fix left to try.
+- `settle-outage` can expire keys early [by a date that had been denied](bugs/promoted-peer-forgets-that-the-dates-differed.md). That mechanism has had four patches, and each tester found another path. It should be replaced.
+- Keys can expire early by 100 ms for an outage from before finalizing, and for 30 s after several small steps of the clocks.
 - Keys are [late after promotions](bugs/promotions-make-keys-late.md), and [after slow clocks](bugs/clocks-behind-in-an-unwatched-outage.md). NTP's status is left to try for the second.
-- A crash can forget [damage](bugs/damage-is-forgotten-when-its-log-moves.md) that a read found in the last second\*.
-- Losses that 0.4.0 accepted\*, two corners of its filtered backups\*, an import's lost notes\*, idle times before finalizing\*, a lone etcd's old revisions\*, and mixed files of 0.1.0.
+- A backup restores [a receiver's drill](bugs/rejoined-receiver-ends-its-backup.md), or [a fork that 0.4.0 gave up](bugs/backup-follows-the-fork-of-an-accepted-loss.md)\*.
+- A crash forgets [damage](bugs/damage-is-forgotten-when-its-log-moves.md) whose note had not committed. [A rebuild can miss a change of domain](bugs/rebuild-misses-a-change-of-domain.md).
+- Losses that 0.4.0 accepted, two corners of its filtered backups, an import's lost notes, idle times before finalizing, an old copy's unnamed filter\*, a lone etcd's old revisions\*, and mixed files of 0.1.0.
 
 ## Hangs, outages and memory
 
 - [Four `3x` nodes wait for one after a power cut](bugs/four-nodes-wait-after-a-power-cut.md). The attempt was taken out. Uneven domains were not attempted.
-- [Streams' waits](bugs/streams-add-two-waits.md) remain on a standby\*, and [the last node's](bugs/last-confirmed-key-is-withheld.md) if it restarts at once.
-- `recover` waits for a dead node if etcd and two nodes died together\*. Surviving owners had begun directories, whose holders `CountUnaccounted` then counts. A tester suggests leaving out those that were never established.
-- A killed `recover` leaves logs closed\*, and a busy node can be marked down\*. Fixes for both are in 4cb2dfd0. They came too late to be attacked, and were reverted.
-- [A site with too few cores refuses no write](bugs/excess-writes-wait-in-their-clients.md). It was reproduced, and no fix was built.
-- [A write of very many cold keys stops its log](bugs/write-of-many-cold-keys-stops-a-log.md). [Overload on one disk shuns nodes](bugs/overload-on-one-saturated-disk.md)\*. Neither was attempted.
-- [Full disks](bugs/disks-too-full-for-any-merge.md), [a full standby](bugs/full-standby-cannot-free-itself.md) and [a standby's memory](bugs/large-values-pass-a-small-memory.md) are partly fixed.
-- etcd exits if another program fills its disk\*: in 4 of 4 runs now, and in 1 of 3 before the reserve changed.
-- [A restart of 4,096 logs](bugs/heirs-swamp-etcd-with-reads-of-its-past.md) had not caught up after 420 s on a busy machine\*. No large start has had a quiet one.
+- [Streams' waits](bugs/streams-add-two-waits.md) remain on a standby, and [the last node's](bugs/last-confirmed-key-is-withheld.md) if it restarts at once.
+- [`recover` waits](bugs/roll-call-is-not-renewed-below-full-width.md) after restarts below full width.
+- [An old peer stops a primary again](bugs/old-peer-stops-a-primary-for-an-accepted-loss.md) for a loss that it accepted, and [a hostile receiver can stop a log](bugs/a-receiver-stops-a-log.md).
+- [A site with too few cores refuses no write](bugs/excess-writes-wait-in-their-clients.md). The attempt refused ordinary loads too.
+- [A write of very many cold keys stops its log](bugs/write-of-many-cold-keys-stops-a-log.md), for 8 s in place of 44.
+- [Full disks](bugs/disks-too-full-for-any-merge.md), [a full standby](bugs/full-standby-cannot-free-itself.md) and [a standby's memory](bugs/large-values-pass-a-small-memory.md) are partly fixed. [Many long reads](bugs/long-reads-pass-a-small-memory.md) pass a small memory.
+- [etcd exits](bugs/etcd-exits-on-a-full-disk.md) once it has used the room that is set aside\*. A node that is held up for 6 s is marked down\*.
+- In the simulator, a standby's logs do not open if every message takes 400 ms more\*. Only this page lists that.
 
-## Refusals that fixes caused
+## Refusals
 
-- Small nodes refuse values that 0.4.0 took. That can block an `LMOVE` queue\*.
+- Small nodes refuse new values that 0.4.0 took. A primary's first start waits while a listed machine drops packets.
 - Two rival primaries both stop whenever either guessed its stamp. A dead filtered peer that may lead delays all keys.
 - If the sites' clocks differed before both lost power, older keys with deadlines give errors until `settle-outage --outage`.
 - Little of a trimmed export is replayed on a busy primary without `--one-tag`. Sound data of 0.4.0 can need `--untrimmed` or `--unfiltered`.
-- A lost watch can fail another transaction of its host. A pause outlasts the primary's return to 0.4.0. A receiver's backup from before finalizing cannot go on after its rejoin\*.
-- `status` does not say that a standby puts reads off while it catches up\*.
+- A lost watch can fail another transaction of its host. A pause outlasts the primary's return to 0.4.0.
+- [A second reseed can be refused too late](bugs/second-reseed-is-refused-too-late.md), and [a backup lists times that it refuses](bugs/backup-lists-times-that-it-refuses.md).
 
 ## Leads, from reading or seen once
 
-- Revisions repeat after a restore of etcd, so any write that expects one can pass by chance. `Claim::CheckOwner` does not compare the node, so a former owner could then move its rival's pointer.
-- `settle-outage --outage` needs no `--force` on dates that a peer had denied. A log's epoch still rose twice in two of three double kills.
-- A receiver can stop a log by claiming lost entries. A founder goes on after 15 s of silence.
-- If the move out of a rest fails after it has moved the pointer, the ends are not recorded again. A landing stream learns of a new level only at its next takeover.
-- `accept-loss` exited with 0 while another log had unreadable data. `prune` after an accepted loss may keep the wrong chains. `accept-loss --empty` breaks a branch without a warning.
-- `backup restore --at` refused two times that `backup list` offered. A follower never reads its credentials again.
-- While two unfinalized rivals are stopped, the first primary's dry run asks for no `--force`. A standby's wait for lost entries ends if its log is briefly unwritable.
-- Lost watches past 16,384 are dropped silently. A transaction of 400,000 commands with no key stalls a node for half a second.
+- An owner's proof now trusts etcd's failure domains. Relabelled racks and a restore of etcd together might fool it.
+- After a healed cut with 700 ms each way, a primary served a short log for 30 s before its witness stopped it.
+- A second reseed spares a finished log even if it is damaged. `scrub` had not ended after 30 s with five of seven nodes emptied.
+- A stopping node drains no branch's port. A scan can outrun a standby's report of its slot map. Glide's scan failed for 17 s after a switchover.
+- `import --cutover` into `rs(10,4)` often took over 30 s on a crowded machine. Three later runs took half a second.
 
 ## Fixes that no tester has attacked
 
-The end of `recover`'s doubt, the holding back of leading logs, waits for redirected writes, scans' slot maps, readers with no token, a receiver's backup, and every repair of an attacker's find.
-The checked record ran before this batch. It covered backups, wrong clocks, full disks and upgrades, but not lost unsynced data, S3, imports, replays or security.
+The two last repairs of restores to a time, and the last change to `settle-outage`. The twin claims and the exemption of scripts were only read.
+No tester could install a current redis-py or go-redis. None had io_uring's faults, real devices for `--disks`, or systemd.
 
 ## Tests
 
-- The first fix for resting owners served stale reads. Only an attacker's script shows its repair: no test of the project does, and no Spin model has rests.
-- Also without a test: a mixed site's dropping of branches, a denial that one of two peers makes, a denial at the edge of the tolerance, and giving up the reserve's file.
-- Many new simulated and unit tests were not run without their fixes. Where a tester had a script, that failed before.
-- [Some tests are weaker](test-changes.md) than their first versions. The last review asks for four changes that are not made.
-- The simulator's crowd now checks watermarks, but for sites that it may have sent back. Seeds still miss four planted bugs. The expected failure for five `3x` nodes on real processes is not strict.
+- [Some tests are weaker](test-changes.md) than their first versions. A seed's limit now counts CPU time, and the simulated operator follows two more pieces of advice. Both changes came after seeds had failed.
+- [Three of 20,000 seeds failed](test-runs.md#the-last-20000-seeds-of-041). The four planted bugs that seeds had missed are caught by a story that was written for them.
+- The latest fixes of `recover` and of streams' doubts have directed tests, but no faults in random seeds. `recover`'s roll call has no Spin model. No test has a branch's watches.
+- Many simulated and unit tests of the earlier fixes were not run without their fixes, nor were those of a second reseed and a chain's denial. Where a tester had a script, that failed before.
+- Two of the first testers' scripts need Redis 8.12, and were not rerun. Six more need a mended set-up: four a `--force`, one smaller values and one a longer delay.
 
 ## Costs
 
-Lag, CPU and failovers have not been timed beside 0.4.0. Each bug's file has its cost in availability. Level 3 has the new stored fields.
-`WAIT` makes idle logs commit an entry. `WATCH`, and a write's `MOVED`, each wait for one more call.
+A primary uses [up to 40% more CPU](results-0.4.1.md), which is not traced. Lag, confirming and failovers are about as before. Each bug's file has its cost in availability. Level 3 has the new stored fields.
+`WAIT` makes idle logs commit an entry. `WATCH`, and a write's `MOVED`, each wait for one more call. A request of 300,000 cached fields takes four times as long.
 
 ## What we learned
 
@@ -77,3 +77,4 @@ A `rejoin` that gave the primary a new reign mended a refusal, and lost confirme
 We guessed at the cause of a test that failed once in twenty runs, and guessed wrongly. Forty runs took three minutes, and their logs showed it.
 Large starts had been put down to handshakes. etcd's own log of slow requests showed another cause in one run.
 A fix that gives up a wait needs its attacker before it lands: one served stale reads, and another stopped writes.
+Fixers that landed each small step within half an hour left time for two rounds of attackers. Those found four bugs that the fixes had caused, and the full CI a fifth.
