@@ -21,7 +21,12 @@ A fifth model found three more ways in which `settle-outage --yes` accepts a den
 - That site's clocks are corrected while it runs. Its date does not follow while its source agrees with the old one, so its stored lead shows no difference. It would have to store its denial, or pass it up the chain. See `OpenBugOfDenialsInAChain.ItsEndForgetsThatItsClocksWereCorrected`.
 - A branch has no peers, so its denial ends once the denier is silent. It would have to take its parent's. See `OpenBugOfDenials.ABranchForgetsThatOfASilentPeer`.
 
-They came in the last minutes before the release, so none of those changes was tried.
+They came in the last minutes before the release, so none of those changes was tried. Two refusals were added instead:
+
+- A denial at any open gap now counts, not only at the first. That covers the chain's end if it boots again. `Gap.IsNotSettledByDatesIfALaterOpenOneWasDenied` failed before. If its processes only restart, the bug remains.
+- `settle-outage --branch` asks the parent log, and refuses if that holds a denial of the outage, or a later one. `test_a_branch_is_not_settled_by_a_date_that_a_lost_peer_had_denied` failed before. The branch's log still forgets the denial, so it still bounds the gap by the dates.
+
+Both may refuse dates that were right. The second also needs the parent log to answer. `--outage` with `--force` passes both.
 
 **Test** `Gap.IsNotBoundedByADateThatThePromotedPeerDeniedBeforeIt`, which failed before. `Gap.IsNotBoundedByADateThatOneOfTwoPeersDenied` fails if only the last peer that was heard counts.
 

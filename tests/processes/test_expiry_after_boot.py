@@ -255,3 +255,26 @@ def test_a_length_from_a_date_that_a_peer_had_denied_needs_force(init_site):
     assert "--force" in west.run("settle-outage", "--outage", "9h", "--yes", expect=1).stderr
     west.run("settle-outage", "--outage", "0s", "--yes")
     assert west.client().call("GET", "lease") == b"held"
+
+
+def test_a_branch_is_not_settled_by_a_date_that_a_lost_peer_had_denied(init_site):
+    shape = ("--code", "3x", "--nodes", 3, "--logs", 1)
+    west = init_site("west", "--role", "standby", *shape).start_all()
+    east = init_site("east", "--role", "primary", *shape).start_all()
+    boot_later(east, -TEN_HOURS_MS).call("SET", "first", 1)
+    east.run("peer", "add", "west", "--peer-config", west.config)
+    wait_until(lambda: any(advice["topic"] == "peer-clock" for advice in east.status()["advice"]))
+    east.client().call("SET", "second", 1)
+    east.wait_mirrored("west")
+    power_off(west)
+    boot_later(east, -TEN_HOURS_MS).call("SET", "third", 1)  # The nodes forget the peer's clocks.
+    east.run("settle-outage", "--outage", "0s", "--yes")
+    addresses = json.loads(east.run("branch", "create", "drill", "--json").stdout)["addresses"]
+    ClusterClient(addresses).call("SET", "lease", "held", "EX", 3600)
+    boot_later(east, 0)
+    wait_until(lambda: "settle-outage --branch drill" in str(east.status()["advice"]))
+    settle = ("settle-outage", "--branch", "drill", "--yes")
+    assert "when the outage began" in east.run(*settle, expect=1).stderr
+    assert "--force" in east.run(*settle, "--outage", "9h", expect=1).stderr
+    east.run(*settle, "--outage", "0s")
+    assert ClusterClient(addresses).call("GET", "lease") == b"held"

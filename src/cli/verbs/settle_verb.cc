@@ -82,10 +82,29 @@ std::vector<Term> LastTerms(Admin& admin, const std::vector<LogStatus>& logs) {
 }
 
 bool BeganByDeniedDate(const Term& term) {
-  const std::vector<Gap>& gaps = term.gaps.remembered;
-  const auto open = std::ranges::find_if(gaps, [](const Gap& gap) { return !gap.length_ms; });
+  auto open =
+      term.gaps.remembered | std::views::filter([](const Gap& gap) { return !gap.length_ms; });
   // A log stores a gap only with its first entry after it.
-  return open != gaps.end() ? open->date_was_denied : term.gaps.date_is_denied;
+  return open.empty() ? term.gaps.date_is_denied : std::ranges::any_of(open, &Gap::date_was_denied);
+}
+
+// A branch has no peers, so it forgets the denial of one that falls silent. Its parent does not.
+void RequireParentsDates(Admin& admin, std::vector<LogStatus> logs) {
+  for (LogStatus& log : logs) {
+    log.id = ParentOf(log.id);
+  }
+  const std::vector<Term> parents = LastTerms(admin, logs);
+  for (size_t i = 0; i < logs.size(); ++i) {
+    const WallMs since_ms = logs[i].open_gaps.value().since_ms - kSameOutageMs;
+    const auto is_denied = [since_ms](const Gap& gap) {
+      return gap.date_was_denied && gap.at_ms - gap.ahead_of_date_ms >= since_ms;
+    };
+    const Gaps& gaps = parents[i].gaps;
+    if (!gaps.date_is_denied && std::ranges::none_of(gaps.remembered, is_denied)) continue;
+    Fail(Fault::kRefused,
+         "the cluster's date differed from its machines' or a peer's clocks when the outage began, "
+         "or has since, so it cannot tell the length; give the length with --outage and --force");
+  }
 }
 
 // Nothing brings an expired key back, so neither a slip of the hand nor one wrong clock must be
@@ -152,6 +171,7 @@ class SettleOutage : public Verb {
     }
     if (outage_ms) RequireSameOutages(logs);
     if (outage_ms && !force_) RequireSupportOfDates(admin, logs, *outage_ms);
+    if (branch_ && !force_ && outage_ms != 0) RequireParentsDates(admin, logs);
     Describe(logs, outage_ms);
     if (!yes_) Fail(Fault::kInvalid, "nothing was changed; confirm that length with --yes");
     if (!outage_ms) RequireUsableDates(admin, logs);

@@ -134,8 +134,9 @@ void Gaps::SettleByDates(int64_t ahead_of_date_ms) {
          "the date went back across an outage, so it cannot tell the length; correct the "
          "clocks, or give the length with --outage");
   }
-  const auto first = std::ranges::find_if(remembered, IsOpen);
-  if (first != remembered.end() && first->date_was_denied) {
+  // The first one's writer may not have heard the site that denied the date at a later one.
+  const auto is_denied = [](const Gap& gap) { return IsOpen(gap) && gap.date_was_denied; };
+  if (std::ranges::any_of(remembered, is_denied)) {
     Fail(Fault::kRefused,
          "the cluster's date differed from its machines' or a peer's clocks when the outage began, "
          "so it cannot tell the length; give the length with --outage and --force");

@@ -292,9 +292,8 @@ TEST_F(OpenBugOfDenials, ABranchForgetsThatOfASilentPeer) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(gaps.date_is_denied), "date_is_denied");
 }
 
-TEST(OpenBugOfDenialsInAChain, ItsEndSettlesAnInheritedGapAfterAnotherBoot) {
-  const bool settles = SettlesAnInheritedGap(/*boots_again=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(settles), "settles");
+TEST(Gap, IsNotSettledByDatesIfALaterOpenOneWasDenied) {
+  EXPECT_FALSE(SettlesAnInheritedGap(/*boots_again=*/true));
 }
 
 TEST(OpenBugOfDenialsInAChain, ItsEndSettlesAnInheritedGapAfterARestart) {
