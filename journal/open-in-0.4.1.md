@@ -16,7 +16,7 @@ The last testers still found new bugs, so more remain.
 
 - [Watches](bugs/library-sends-a-watched-transaction-elsewhere.md), [scans](bugs/second-scan-on-a-connection-misses-a-move.md), [readers with no token](bugs/import-follows-across-a-fork.md) and [a backup's lost run](bugs/backup-without-its-newest-manifest.md) are narrowed. Each page has what is left.
 - A standby is read short [after a minute with no entry](bugs/source-forgets-a-watermark-when-its-log-moves.md), [after 5 s below full width](bugs/standby-is-read-short-while-its-nodes-start.md)\*, or [past a stream's doubt](bugs/standby-ignores-a-streams-doubt.md) there. The last has a fix left to try.
-- `settle-outage` can expire keys early [by a date that had been denied](bugs/promoted-peer-forgets-that-the-dates-differed.md). That mechanism has had four patches, and each tester found another path. It should be replaced.
+- `settle-outage` can expire keys early [by a date that had been denied](bugs/promoted-peer-forgets-that-the-dates-differed.md). That mechanism has had five patches, and each tester found another path. It should be replaced.
 - Keys can expire early by 100 ms for an outage from before finalizing, and for 30 s after several small steps of the clocks.
 - Keys are [late after promotions](bugs/promotions-make-keys-late.md), and [after slow clocks](bugs/clocks-behind-in-an-unwatched-outage.md). NTP's status is left to try for the second.
 - A backup restores [a receiver's drill](bugs/rejoined-receiver-ends-its-backup.md), or [a fork that 0.4.0 gave up](bugs/backup-follows-the-fork-of-an-accepted-loss.md)\*.
