@@ -21,7 +21,7 @@ The last testers still found new bugs, so more remain.
 - Keys are [late after promotions](bugs/promotions-make-keys-late.md), and [after slow clocks](bugs/clocks-behind-in-an-unwatched-outage.md). NTP's status is left to try for the second.
 - A backup restores [a receiver's drill](bugs/rejoined-receiver-ends-its-backup.md), or [a fork that 0.4.0 gave up](bugs/backup-follows-the-fork-of-an-accepted-loss.md)\*.
 - A crash forgets [damage](bugs/damage-is-forgotten-when-its-log-moves.md) whose note had not committed. [A rebuild can miss a change of domain](bugs/rebuild-misses-a-change-of-domain.md).
-- Losses that 0.4.0 accepted, two corners of its filtered backups, an import's lost notes, idle times before finalizing, an old copy's unnamed filter\*, a lone etcd's old revisions\*, and mixed files of 0.1.0.
+- Losses that 0.4.0 accepted, two corners of its filtered backups, an import's lost notes, idle times before finalizing, an old copy's unnamed filter, a lone etcd's old revisions\*, and mixed files of 0.1.0.
 
 ## Hangs, outages and memory
 

@@ -2,6 +2,8 @@
 
 import os
 
+import pytest
+
 from harness import wait_until
 
 
@@ -20,7 +22,7 @@ def test_the_old_copy_can_be_exported_until_the_seed_is_whole(start_pair, tmp_pa
     pair.assert_holds("dr", {"payment": b"confirmed-before-the-reseed"})
 
 
-def test_the_export_of_a_filtered_old_copy_names_the_filter(init_site, tmp_path):
+def export_a_filtered_old_copy(init_site, tmp_path):
     east, audit = (
         init_site(name, "--role", role, "--code", "3x", "--nodes", 3, "--logs", 1).start_all()
         for name, role in (("east", "primary"), ("audit", "standby")))
@@ -29,5 +31,15 @@ def test_the_export_of_a_filtered_old_copy_names_the_filter(init_site, tmp_path)
     east.wait_mirrored("audit")
     east.run("peer", "set", "audit", "--rate", "10kB/s")
     audit.run("rejoin", "--from", "east", "--export", tmp_path / "lost", "--reseed")
-    said = audit.run("export", "--before-reseed", "--rdb", tmp_path / "old.rdb").stdout
-    assert "filtered copy" in said
+    return audit.run("export", "--before-reseed", "--rdb", tmp_path / "old.rdb").stdout
+
+
+def test_the_export_of_a_filtered_old_copy_names_the_filter(init_site, tmp_path):
+    assert "filtered copy" in export_a_filtered_old_copy(init_site, tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="the filter is noted only from level 3 on")
+def test_it_does_so_before_finalizing_too(unfinalized, init_site, tmp_path):
+    if "filtered copy" not in export_a_filtered_old_copy(init_site, tmp_path):
+        pytest.fail("the filter is not named")
