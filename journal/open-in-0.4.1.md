@@ -50,11 +50,14 @@ The last testers still found new bugs, so more remain.
 - After a healed cut with 700 ms each way, a primary served a short log for 30 s before its witness stopped it.
 - A second reseed spares a finished log even if it is damaged. `scrub` had not ended after 30 s with five of seven nodes emptied.
 - A stopping node drains no branch's port. A scan can outrun a standby's report of its slot map. Glide's scan failed for 17 s after a switchover.
+- Sixteen clients that sent `LPOS` with a million arguments took a node of 128 MiB to 177 MiB. Before 0a360d3d it reached 68.
+- A silent peer's denial of the date did not outlast an upgrade from 0.4.0. With 1.1 s of delay each way, `peer add` had not ended after 180 s.
+- A promoted standby that was mostly emptied beside paused nodes with data was founded anew. `recover` then said that all logs were served, while reads said "being seeded".
 - `import --cutover` into `rs(10,4)` often took over 30 s on a crowded machine. Three later runs took half a second.
 
 ## Fixes that no tester has attacked
 
-The two last repairs of restores to a time, and the last change to `settle-outage`. The twin claims and the exemption of scripts were only read.
+The two last repairs of restores to a time, and the last change to `settle-outage`. The twin claims and the exemption of scripts were only read. The testers of the last fixes had 28 minutes, and did not reach a deputy with a stale file.
 No tester could install a current redis-py or go-redis. None had io_uring's faults, real devices for `--disks`, or systemd.
 
 ## Tests
@@ -63,7 +66,7 @@ No tester could install a current redis-py or go-redis. None had io_uring's faul
 - [Three of 20,000 seeds failed](test-runs.md#the-last-20000-seeds-of-041). The four planted bugs that seeds had missed are caught by a story that was written for them.
 - The latest fixes of `recover` and of streams' doubts have directed tests, but no faults in random seeds. `recover`'s roll call has no Spin model. No test has a branch's watches.
 - Many simulated and unit tests of the earlier fixes were not run without their fixes, nor were those of a second reseed and a chain's denial. Where a tester had a script, that failed before.
-- Two of the first testers' scripts need Redis 8.12, and were not rerun. Six more need a mended set-up: four a `--force`, one smaller values and one a longer delay.
+- Two of the first testers' scripts need Redis 8.12, and were not rerun. Six more need a mended set-up: four a `--force`, one smaller values and one a longer delay. One of a seed's failed flush gets through no set-up.
 
 ## Costs
 
@@ -77,4 +80,4 @@ A `rejoin` that gave the primary a new reign mended a refusal, and lost confirme
 We guessed at the cause of a test that failed once in twenty runs, and guessed wrongly. Forty runs took three minutes, and their logs showed it.
 Large starts had been put down to handshakes. etcd's own log of slow requests showed another cause in one run.
 A fix that gives up a wait needs its attacker before it lands: one served stale reads, and another stopped writes.
-Fixers that landed each small step within half an hour left time for two rounds of attackers. Those found four bugs that the fixes had caused, and the full CI a fifth.
+Fixers that landed each small step within half an hour left time for two rounds of attackers. Those found four bugs that the fixes had caused. The project's own tests and seeds found more.

@@ -353,6 +353,21 @@ They begin at 2,000,001, and three failed. A model traced those, and mended none
 - **2010059: no log opens.** A machine dies for good before the cluster is founded, and the new nodes [wait for it](bugs/founder-goes-on-beside-a-silent-node.md). The simulated operator does not take it out of their files.
 - **2010395: out of CPU time.** Like 1008386, it has 80 logs. It passes with no limit.
 
+## The checks of the release 0.4.1
+
+Models ran these once each, on a busy machine. Only restores to a time and `settle-outage` changed after 17512a4a, and no code of the program after 40f1a583.
+
+| What | Commit | Result |
+| --- | --- | --- |
+| `make demo` from a fresh clone, and the same story with the installed Debian package | 40f1a583 | Both pass, with 555,000 writes each. |
+| A tester's checked records: upgrades from the real 0.4.0 on `rs(10,4)` and `3x`, a pair with TLS and three etcd members, and four sites with wrong clocks and full disks | 40f1a583 | All four pass. They include power cuts, backups and replays. |
+| The first testers' checked record on `rs(10,4)`, ending in a healing and in a promotion | 40f1a583 | No violation |
+| The first testers' 213 scripts | 17512a4a | 203 pass as they are. Seven pass at 40f1a583 with a mended set-up or Redis 8.8. Two need Redis 8.12. One can no longer make a seed's flush fail, and so judges nothing. |
+| `harbor chaos --seed 7 --seconds 90 --rate 300` under TSan, and under ASan with UBSan | c54da813 | Both pass, with no report. |
+| 400 + 200 nodes with 4,096 logs | 73046d4d | They started in 168 s, and restarted in 202 s. |
+
+Earlier, at 932d426, ASan had no report from 300 seeds or 35 tests of real processes, and TSan none from 11 such tests.
+
 ## The runs at 76f82c4
 
 A model ran seeds 10,001 to 15,000, which nobody had tried on that build. Two failed.
