@@ -67,7 +67,7 @@ BUGS: dict[str, list[Edit]] = {
     ],
     "no-duplicate-check": [
         Edit(
-            "mirror/sink.cc",
+            "mirror/sink/sink.cc",
             "if (batch.chunk.last <= end) co_return Committer::Part{};",
             "batch.chunk.last += end + 1 - batch.chunk.first; batch.chunk.first = end + 1;",
         ),
@@ -160,7 +160,7 @@ BUGS: dict[str, list[Edit]] = {
         Edit("storage/repair/collector.cc", " || ids.IsDraft(copy)", ""),
     ],
     "extras-crowd-a-domain": [
-        Edit("cluster/members/placement.cc", "add(fitness, per_domain);",
+        Edit("cluster/members/placement/placement.cc", "add(fitness, per_domain);",
              "add(fitness, optional ? count : per_domain);"),
     ],
     "crowded-domain-is-left": [

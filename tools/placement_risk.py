@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Simulates ways to place RS(10,4) groups on nodes: rebuild time against the chance of loss.
 
-All figures are simulated. `patterns` is what src/cluster/members/placement.cc does.
+All figures are simulated. `patterns` is what src/cluster/members/placement/placement.cc does.
 """
 
 import argparse

@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
-#include "mirror/awaited_word.h"
-#include "mirror/own_settings.h"
-#include "mirror/peer_addresses.h"
-#include "mirror/recollection.h"
-#include "mirror/reign_ages.h"
+#include "mirror/loss/recollection.h"
+#include "mirror/sites/awaited_word.h"
+#include "mirror/sites/peer_addresses.h"
+#include "mirror/sites/reign_ages.h"
+#include "mirror/wire/own_settings.h"
 
 namespace harbor {
 

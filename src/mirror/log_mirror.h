@@ -1,7 +1,7 @@
 #pragma once
 
-#include "mirror/shipper.h"
-#include "mirror/sink.h"
+#include "mirror/sink/sink.h"
+#include "mirror/source/shipper.h"
 
 namespace harbor {
 

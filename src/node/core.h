@@ -1,10 +1,10 @@
 #pragma once
 
-#include "cluster/members/slot_map.h"
+#include "cluster/members/records/slot_map.h"
 #include "log/owner/served_log.h"
-#include "node/core_options.h"
-#include "node/identity_messages.h"
-#include "node/status_messages.h"
+#include "node/messages/core_options.h"
+#include "node/messages/identity_messages.h"
+#include "node/messages/status_messages.h"
 
 namespace harbor {
 

@@ -7,7 +7,7 @@
 
 #include <boost/algorithm/string/replace.hpp>
 
-#include "front/resp/session.h"
+#include "front/resp/session/session.h"
 #include "testkit/fakes/fake_logs.h"
 #include "testkit/world/world.h"
 

@@ -2,7 +2,7 @@
 
 // For tests only: simulated nodes with a block store each, and a view that the test dictates.
 
-#include "cluster/members/placement.h"
+#include "cluster/members/placement/placement.h"
 #include "storage/blocks/block_store.h"
 #include "storage/blocks/copy_files.h"
 #include "storage/stream/extent_writer.h"
@@ -123,7 +123,8 @@ class StoreRig {
     ExtentWriter writer(cluster, fresh, {.slow_holder = 1s});
     std::vector<Bytes> payloads;
     for (const size_t size : sizes) {
-      HARBOR_CHECK(world.Run(writer.Append(payloads.emplace_back(RandomBytes(world.rng(), size)))));
+      HARBOR_CHECK(world.Run(writer.Append(
+          cluster.stripe_keys().Wrap(payloads.emplace_back(RandomBytes(world.rng(), size))))));
     }
     world.RunFor(1100ms);  // Tests look at the files, which get a copy's tail within a second.
     return {{writer.extent(), fresh.draft}, payloads};

@@ -1,8 +1,8 @@
 // Any bytes must parse the same whole or in parts, and what is parsed must survive being written
 // out and parsed again.
 
-#include "front/resp/parser.h"
-#include "front/resp/reply.h"
+#include "front/resp/protocol/parser.h"
+#include "front/resp/protocol/reply.h"
 
 namespace harbor::resp {
 namespace {

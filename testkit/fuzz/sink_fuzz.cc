@@ -6,7 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "log/state/rows.h"
-#include "mirror/sink.h"
+#include "mirror/sink/sink.h"
 #include "testkit/fakes/log_rig.h"
 
 namespace harbor {

@@ -1,4 +1,4 @@
-/* Who must hold a write: the rules of cluster/members/awaited.h, keepers.cc and awaited_guard.cc. docs/internals/testing.md says how to run it.
+/* Who must hold a write: the rules of cluster/members/records/awaited.h, keepers.cc and awaited_guard.cc. docs/internals/testing.md says how to run it.
  *
  * A primary ships one log to the standbys b and c, and confirms its last entry by a reply or by a wait with an era. At any step
  * an operator pauses or resumes a peer, asks for a filter on c that drops the key, or seeds c again; the log moves; the primary

@@ -1,6 +1,6 @@
 /* Two branches of one log, one after the other, at the same ports and with the same records in etcd:
- * the rules of src/cluster/members/branch.h, src/log/owner/lending.cc, src/cli/operate/branches.cc
- * and src/node/branch_drop.cc.
+ * the rules of src/cluster/members/records/branch.h, src/log/owner/lending.cc, src/cli/operate/branches.cc
+ * and src/node/branches/branch_drop.cc.
  *
  * The parent moves on, and deletes each table that it has replaced unless a pin has it. Commands are killed at
  * any step. The owner of a branch's log may hear nothing for any time, and answers clients while it can. Nodes

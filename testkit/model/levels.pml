@@ -1,5 +1,5 @@
 /* A site's level rises from 1 to 2 while its nodes start with either release: the rules of src/core/base/level.h,
- * as src/node/membership.cc, src/cli/operate/upgrade.cc and src/mirror/batch_sender.cc keep them.
+ * as src/node/joining/membership.cc, src/cli/operate/upgrade.cc and src/mirror/source/batch_sender.cc keep them.
  *
  * Node 0 is a member at first, and node 1 has a new name. Each stops, starts, pauses or is evicted at any step.
  * One log changes hands, binds the settings, and ships to a peer that is finalized at any time. The command is

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "mirror/bundler.h"
+#include "mirror/link/bundler.h"
 #include "testkit/world/fabric.h"
 
 namespace harbor::simulate {

@@ -1,7 +1,7 @@
 #include "testkit/simulator/client_ports.h"
 
-#include "front/resp/session.h"
-#include "node/peer_catch_up.h"
+#include "front/resp/session/session.h"
+#include "node/requests/peer_catch_up.h"
 
 namespace harbor::simulate {
 namespace {

@@ -6,7 +6,7 @@
 
 #include <source_location>
 
-#include "node/log_messages.h"
+#include "node/messages/log_messages.h"
 #include "testkit/simulator/expiry_judge.h"
 #include "testkit/simulator/operator.h"
 #include "testkit/simulator/scenario.h"

@@ -7,7 +7,7 @@
 #include "cli/operate/rejoin.h"
 #include "cli/operate/switchover.h"
 #include "log/state/rows.h"
-#include "node/row_listing.h"
+#include "node/requests/row_listing.h"
 #include "testkit/simulator/settle.h"
 
 namespace harbor::simulate {

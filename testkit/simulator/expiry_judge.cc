@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "cluster/members/clock.h"
+#include "cluster/members/time/clock.h"
 
 namespace harbor::simulate {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "node/identity.h"
+#include "node/joining/identity.h"
 #include "testkit/simulator/faults.h"
 
 namespace harbor::simulate {

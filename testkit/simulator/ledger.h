@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "cluster/members/view.h"
+#include "cluster/members/records/view.h"
 #include "log/state/log_time.h"
 #include "testkit/simulator/timeline.h"
 #include "testkit/simulator/verdict.h"

@@ -1,8 +1,8 @@
 #include "testkit/simulator/lost_extents.h"
 
-#include "cluster/members/landing_streams.h"
-#include "node/log_messages.h"
-#include "node/status_messages.h"
+#include "cluster/members/placement/landing_streams.h"
+#include "node/messages/log_messages.h"
+#include "node/messages/status_messages.h"
 #include "testkit/simulator/storage_audit.h"
 
 namespace harbor::simulate {

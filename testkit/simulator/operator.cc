@@ -9,7 +9,7 @@
 #include "cli/operate/switchover.h"
 #include "cli/operate/verify.h"
 #include "core/runtime/promise.h"
-#include "node/branch_shedding.h"
+#include "node/branches/branch_shedding.h"
 #include "testkit/simulator/console.h"
 #include "testkit/simulator/settle.h"
 

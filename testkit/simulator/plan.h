@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "node/core_options.h"
+#include "node/messages/core_options.h"
 #include "testkit/fakes/memory_engine.h"
 #include "testkit/world/rng.h"
 

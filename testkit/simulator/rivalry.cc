@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "mirror/messages.h"
+#include "mirror/wire/messages.h"
 #include "testkit/simulator/settle.h"
 
 namespace harbor::simulate {

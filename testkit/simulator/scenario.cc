@@ -1,8 +1,8 @@
 #include "testkit/simulator/scenario.h"
 
 #include "core/runtime/promise.h"
-#include "node/log_messages.h"
-#include "node/status_messages.h"
+#include "node/messages/log_messages.h"
+#include "node/messages/status_messages.h"
 #include "testkit/simulator/run.h"
 #include "testkit/simulator/storage_audit.h"
 

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/operate/recover.h"
-#include "cluster/members/landing_streams.h"
+#include "cluster/members/placement/landing_streams.h"
 #include "core/runtime/promise.h"
 #include "testkit/simulator/deployment.h"
 #include "testkit/simulator/watched_engines.h"

@@ -89,7 +89,7 @@ Task<Copies> ListAll(Site& site, LogId log) {
 
 Task<DirectorySnapshot> ReadDirectory(Site& site, LogId log) {
   const auto pointer = UnpackMeta<Pointer>(site.etcd().Get(PointerKey(log)).value);
-  co_return ReplayDirectory(co_await ReadFullWidth(site, pointer.directory));
+  co_return ReplayDirectory({}, co_await ReadFullWidth(site, pointer.directory));
 }
 
 Task<> AuditStorage(Site& site, LogId log) {

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/members/landing_streams.h"
-#include "mirror/messages.h"
+#include "cluster/members/placement/landing_streams.h"
+#include "mirror/wire/messages.h"
 #include "testkit/simulator/lost_extents.h"
 #include "testkit/simulator/storage_audit.h"
 

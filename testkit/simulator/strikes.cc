@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "node/log_messages.h"
+#include "node/messages/log_messages.h"
 #include "testkit/simulator/faults.h"
 
 namespace harbor::simulate {

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "node/log_host.h"
+#include "node/host/log_host.h"
 
 namespace harbor::simulate {
 namespace {

@@ -1,11 +1,11 @@
 // Prints the snapshot's lines for the formats that are packed by hand: a sample of each. A sample
 // that has been released must stay as it is, so give a new form a new one.
 
-#include "cluster/members/record_check.h"
+#include "cluster/members/records/record_check.h"
 #include "core/erasure/table_layout.h"
 #include "core/system/frames.h"
 #include "log/format/directory_format.h"
-#include "node/identity.h"
+#include "node/joining/identity.h"
 #include "storage/blocks/journal_format.h"
 #include "testkit/fakes/sample_edits.h"
 #include "testkit/fakes/sample_effect.h"

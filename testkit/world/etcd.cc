@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "cluster/members/checked_store.h"
-#include "cluster/members/record_check.h"
+#include "cluster/members/records/checked_store.h"
+#include "cluster/members/records/record_check.h"
 
 namespace harbor::sim {
 

@@ -3,7 +3,7 @@
 #include <array>
 #include <list>
 
-#include "cluster/members/meta_store.h"
+#include "cluster/members/records/meta_store.h"
 #include "testkit/world/fabric.h"
 
 namespace harbor::sim {

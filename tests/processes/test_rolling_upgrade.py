@@ -74,7 +74,7 @@ def test_a_pair_rolls_forward_back_and_forward_under_load(start_pair, tmp_path):
                "-c", pair.config("primary"))
         roll(harbor, pair, nodes[1::2], promoted, pair.stop)
         assert "finalize it first" in finalize(pair, "dr", expect=1).stderr
-        assert finalize(pair, "primary").stdout == "primary is now at level 3.\nFinalize dr next.\n"
+        assert finalize(pair, "primary").stdout == "primary is now at level 4.\nFinalize dr next.\n"
         assert_refuses_lists(pair, "dr")
         finalize(pair, "dr")
         assert pair.client("dr").call("RPUSH", "list", "a") == 1
@@ -83,7 +83,7 @@ def test_a_pair_rolls_forward_back_and_forward_under_load(start_pair, tmp_path):
     assert promoted.broken_connections <= len(pair.names("dr")) // 2
     assert_both_hold(pair, "dr", "primary", forward, back, promoted)
     assert pair.client("primary").call("LRANGE", "list", 0, -1) == [b"a"]
-    assert "already at level 3" in finalize(pair, "dr").stdout
+    assert "already at level 4" in finalize(pair, "dr").stdout
 
     pair.stop("dr-0")
     for verb in (["node", "dr-0"], ["checkpoint"]):

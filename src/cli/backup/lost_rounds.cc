@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "node/backup_messages.h"
+#include "node/messages/backup_messages.h"
 
 namespace harbor {
 

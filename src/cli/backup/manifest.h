@@ -10,7 +10,7 @@
 // 1. A manifest is written only after all that it names or links to.
 // 2. A chain uses no round that is older than its first. So pruning goes by rounds' stamps alone.
 
-#include "node/backup_messages.h"
+#include "node/messages/backup_messages.h"
 
 namespace harbor {
 

@@ -5,8 +5,8 @@
 #include "cli/objects/sha256.h"
 #include "cli/operate/reigns.h"
 #include "cli/operate/role_change.h"
-#include "cluster/members/levels.h"
-#include "node/promotion_requests.h"
+#include "cluster/members/records/levels.h"
+#include "node/requests/promotion_requests.h"
 
 namespace harbor {
 namespace {

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "cli/operate/key_writer.h"
-#include "node/key_reads.h"
+#include "node/requests/key_reads.h"
 
 namespace harbor::migrate {
 

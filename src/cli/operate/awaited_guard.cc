@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "core/runtime/promise.h"
-#include "mirror/admission.h"
-#include "mirror/known_sites.h"
+#include "mirror/sites/known_sites.h"
+#include "mirror/wire/admission.h"
 
 namespace harbor {
 namespace {

@@ -1,9 +1,10 @@
 #pragma once
 
-// Keeps `promote` from a site that may lack confirmed writes. See cluster/members/awaited.h.
+// Keeps `promote` from a site that may lack confirmed writes. See
+// cluster/members/records/awaited.h.
 
 #include "cli/operate/site.h"
-#include "mirror/awaited_word.h"
+#include "mirror/sites/awaited_word.h"
 
 namespace harbor {
 

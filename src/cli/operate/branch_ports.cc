@@ -3,7 +3,7 @@
 #include <cstring>
 
 #include "core/system/host_port.h"
-#include "node/branch_router.h"
+#include "node/branches/branch_router.h"
 
 namespace harbor {
 namespace {

@@ -3,11 +3,11 @@
 #include <numeric>
 
 #include "cli/operate/recorded_change.h"
-#include "cluster/members/giving_way.h"
-#include "cluster/members/landing_streams.h"
+#include "cluster/members/placement/giving_way.h"
+#include "cluster/members/placement/landing_streams.h"
 #include "core/runtime/backoff.h"
 #include "log/owner/branch_messages.h"
-#include "node/branch_drop.h"
+#include "node/branches/branch_drop.h"
 
 namespace harbor {
 namespace {

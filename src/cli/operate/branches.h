@@ -1,7 +1,7 @@
 #pragma once
 
-// Makes and drops branches. cluster/members/branch.h has the invariants. Each call may be cut short
-// at any step: dropping then goes on where it stopped, and making starts again.
+// Makes and drops branches. cluster/members/records/branch.h has the invariants. Each call may be
+// cut short at any step: dropping then goes on where it stopped, and making starts again.
 
 #include "cli/operate/past_moment.h"
 

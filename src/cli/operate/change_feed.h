@@ -1,8 +1,8 @@
 #pragma once
 
 #include "cli/operate/site.h"
-#include "node/guarded_writes.h"
-#include "node/key_changes.h"
+#include "node/requests/guarded_writes.h"
+#include "node/requests/key_changes.h"
 
 namespace harbor {
 

@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <ranges>
 
-#include "cluster/members/etcd_memory.h"
-#include "cluster/members/landing_streams.h"
-#include "cluster/members/old_etcd.h"
-#include "cluster/members/placement.h"
-#include "cluster/members/record_upkeep.h"
+#include "cluster/members/placement/landing_streams.h"
+#include "cluster/members/placement/placement.h"
+#include "cluster/members/site/etcd_memory.h"
+#include "cluster/members/site/old_etcd.h"
+#include "cluster/members/upkeep/record_upkeep.h"
 #include "log/format/formats.h"
 #include "storage/blocks/messages.h"
 

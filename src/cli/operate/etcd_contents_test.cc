@@ -1,6 +1,6 @@
 #include "cli/operate/recover.h"
 #include "cluster/etcd/etcd_store.h"
-#include "cluster/members/record_upkeep.h"
+#include "cluster/members/upkeep/record_upkeep.h"
 #include "core/base/slots.h"
 #include "testkit/fakes/test_etcd.h"
 

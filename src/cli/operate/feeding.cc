@@ -1,9 +1,9 @@
 #include "cli/operate/feeding.h"
 
 #include "cli/operate/peers.h"
-#include "node/peer_reach.h"
-#include "node/promotion_requests.h"
-#include "node/row_listing.h"
+#include "node/requests/peer_reach.h"
+#include "node/requests/promotion_requests.h"
+#include "node/requests/row_listing.h"
 
 namespace harbor {
 namespace {

@@ -97,8 +97,8 @@ class Finder {
       const ClusterId writer = remains.replay.directory().state.settings.id;
       return (writer == search_.cluster || writer == ClusterId{}) && is_wanted(remains);
     };
-    LatestDirectory latest = co_await FindLatestDirectory(network_, copies_.directories,
-                                                          search_.code, is_own_and_wanted);
+    LatestDirectory latest = co_await FindLatestDirectory(
+        network_, StripeKeys(), copies_.directories, search_.code, is_own_and_wanted);
     for (const auto& [node, error] : latest.unread) {
       found_.failed.insert(node);
     }

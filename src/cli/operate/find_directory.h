@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "cluster/members/view.h"
+#include "cluster/members/records/view.h"
 #include "log/takeover/directory_remains.h"
 #include "storage/blocks/messages.h"
 

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "cli/operate/row_export.h"
-#include "node/promotion_requests.h"
+#include "node/requests/promotion_requests.h"
 
 namespace harbor {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/operate/site.h"
-#include "node/key_reads.h"
+#include "node/requests/key_reads.h"
 
 namespace harbor {
 

@@ -4,7 +4,7 @@
 // order given, outlast a log's move, and need a site that has been refreshed.
 
 #include "cli/operate/site.h"
-#include "node/key_messages.h"
+#include "node/messages/key_messages.h"
 
 namespace harbor {
 

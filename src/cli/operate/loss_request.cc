@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "cluster/members/landing_streams.h"
+#include "cluster/members/placement/landing_streams.h"
 
 namespace harbor {
 

@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "node/status_messages.h"
+#include "node/messages/status_messages.h"
 
 namespace harbor {
 

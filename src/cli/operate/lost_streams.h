@@ -6,7 +6,7 @@
 #include <set>
 
 #include "cli/operate/site.h"
-#include "node/status_messages.h"
+#include "node/messages/status_messages.h"
 
 namespace harbor {
 

@@ -1,7 +1,7 @@
 #include "cli/operate/old_copy.h"
 
 #include "cli/operate/branches.h"
-#include "node/branch_shedding.h"
+#include "node/branches/branch_shedding.h"
 
 namespace harbor {
 namespace {

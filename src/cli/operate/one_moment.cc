@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "node/common_stretch.h"
+#include "node/time/common_stretch.h"
 
 namespace harbor {
 namespace {

@@ -3,7 +3,7 @@
 // Turns a time that an operator gives into one moment across a site's logs.
 
 #include "cli/operate/site.h"
-#include "node/past_messages.h"
+#include "node/messages/past_messages.h"
 
 namespace harbor {
 

@@ -5,10 +5,10 @@
 #include "cli/operate/awaited_guard.h"
 #include "cli/operate/rivals.h"
 #include "cli/operate/role_change.h"
-#include "cluster/members/levels.h"
-#include "mirror/admission.h"
-#include "mirror/peer_addresses.h"
-#include "mirror/peer_link.h"
+#include "cluster/members/records/levels.h"
+#include "mirror/link/peer_link.h"
+#include "mirror/sites/peer_addresses.h"
+#include "mirror/wire/admission.h"
 
 namespace harbor {
 namespace {

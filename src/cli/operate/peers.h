@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/operate/recorded_change.h"
-#include "mirror/messages.h"
+#include "mirror/wire/messages.h"
 
 namespace harbor {
 

@@ -2,7 +2,7 @@
 
 #include "cli/operate/switchover.h"
 #include "core/runtime/poll.h"
-#include "node/promotion_requests.h"
+#include "node/requests/promotion_requests.h"
 
 namespace harbor {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/operate/role_change.h"
-#include "mirror/leading.h"
+#include "mirror/sites/leading.h"
 
 namespace harbor {
 

@@ -9,8 +9,8 @@
 #include "cli/operate/peers.h"
 #include "cli/operate/primary_guard.h"
 #include "cli/operate/reigns.h"
-#include "mirror/admission.h"
-#include "node/promotion_requests.h"
+#include "mirror/wire/admission.h"
+#include "node/requests/promotion_requests.h"
 
 namespace harbor {
 namespace {

@@ -1,9 +1,9 @@
 #include "cli/operate/reigns.h"
 
-#include "cluster/members/reign_clock.h"
-#include "cluster/members/role_transition.h"
+#include "cluster/members/records/role_transition.h"
+#include "cluster/members/time/reign_clock.h"
 #include "log/format/step_back.h"
-#include "mirror/admission.h"
+#include "mirror/wire/admission.h"
 
 namespace harbor {
 namespace {

@@ -7,10 +7,10 @@
 #include "cli/operate/peers.h"
 #include "cli/operate/reigns.h"
 #include "cli/operate/row_export.h"
-#include "cluster/members/levels.h"
+#include "cluster/members/records/levels.h"
 #include "log/format/step_back.h"
-#include "mirror/awaited_word.h"
-#include "node/promotion_requests.h"
+#include "mirror/sites/awaited_word.h"
+#include "node/requests/promotion_requests.h"
 
 namespace harbor {
 namespace {

@@ -16,7 +16,7 @@
 #include "log/format/held_keys.h"
 #include "log/state/clients_write.h"
 #include "log/state/slot_note.h"
-#include "node/key_reads.h"
+#include "node/requests/key_reads.h"
 
 namespace harbor {
 namespace {

@@ -1,6 +1,6 @@
 #include "cli/operate/returned_disks.h"
 
-#include "cluster/members/landing_streams.h"
+#include "cluster/members/placement/landing_streams.h"
 
 namespace harbor {
 namespace {

@@ -5,8 +5,8 @@
 #include "cli/operate/peers.h"
 #include "cli/operate/reigns.h"
 #include "core/runtime/promise.h"
-#include "mirror/admission.h"
-#include "node/promotion_requests.h"
+#include "mirror/wire/admission.h"
+#include "node/requests/promotion_requests.h"
 
 namespace harbor {
 namespace {

@@ -3,7 +3,7 @@
 // Finds out, changing nothing, whose role a command would take away.
 
 #include "cli/operate/site.h"
-#include "mirror/messages.h"
+#include "mirror/wire/messages.h"
 
 namespace harbor {
 

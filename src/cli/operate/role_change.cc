@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "cluster/members/change_signature.h"
-#include "cluster/members/record_upkeep.h"
+#include "cluster/members/records/change_signature.h"
+#include "cluster/members/upkeep/record_upkeep.h"
 
 namespace harbor {
 namespace {

@@ -7,7 +7,7 @@
 // are as its command last saw them. The later command wins, and the earlier one is refused.
 
 #include "cli/operate/one_moment.h"
-#include "cluster/members/role_transition.h"
+#include "cluster/members/records/role_transition.h"
 
 namespace harbor {
 

@@ -3,7 +3,7 @@
 #include <unordered_set>
 
 #include "log/state/slot_note.h"
-#include "node/row_listing.h"
+#include "node/requests/row_listing.h"
 
 namespace harbor {
 namespace {

@@ -1,9 +1,9 @@
 #include "cli/operate/site.h"
 
-#include "cluster/members/levels.h"
-#include "cluster/members/old_etcd.h"
-#include "cluster/members/record_check.h"
-#include "cluster/members/record_upkeep.h"
+#include "cluster/members/records/levels.h"
+#include "cluster/members/records/record_check.h"
+#include "cluster/members/site/old_etcd.h"
+#include "cluster/members/upkeep/record_upkeep.h"
 #include "core/runtime/promise.h"
 
 namespace harbor {

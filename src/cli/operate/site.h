@@ -1,9 +1,9 @@
 #pragma once
 
-#include "cluster/members/callee.h"
+#include "cluster/members/records/callee.h"
 #include "core/runtime/for_each.h"
-#include "node/log_messages.h"
-#include "node/status_messages.h"
+#include "node/messages/log_messages.h"
+#include "node/messages/status_messages.h"
 
 namespace harbor {
 

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "cluster/members/placement.h"
+#include "cluster/members/placement/placement.h"
 #include "core/runtime/promise.h"
-#include "node/identity_messages.h"
-#include "node/status_messages.h"
+#include "node/messages/identity_messages.h"
+#include "node/messages/status_messages.h"
 
 namespace harbor {
 namespace {

@@ -4,11 +4,11 @@
 #include "cli/operate/peers.h"
 #include "cli/operate/promote.h"
 #include "cli/operate/reigns.h"
-#include "cluster/members/levels.h"
+#include "cluster/members/records/levels.h"
 #include "core/runtime/promise.h"
 #include "core/runtime/racers.h"
-#include "mirror/admission.h"
-#include "mirror/awaited_word.h"
+#include "mirror/sites/awaited_word.h"
+#include "mirror/wire/admission.h"
 
 namespace harbor {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "cli/operate/peers.h"
-#include "cluster/members/record_upkeep.h"
+#include "cluster/members/upkeep/record_upkeep.h"
 
 namespace harbor {
 namespace {

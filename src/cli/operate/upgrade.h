@@ -3,7 +3,7 @@
 // Raising a cluster's level to the ceiling of the operator's command. See core/base/level.h.
 
 #include "cli/operate/site.h"
-#include "cluster/members/levels.h"
+#include "cluster/members/records/levels.h"
 
 namespace harbor {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "log/format/held_keys.h"
-#include "node/comparison.h"
+#include "node/host/comparison.h"
 
 namespace harbor {
 namespace {

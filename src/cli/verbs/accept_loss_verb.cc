@@ -3,9 +3,9 @@
 #include "cli/operate/lost_streams.h"
 #include "cli/verbs/admin.h"
 #include "cli/verbs/verb.h"
-#include "cluster/members/landing_streams.h"
-#include "node/log_messages.h"
-#include "node/status_messages.h"
+#include "cluster/members/placement/landing_streams.h"
+#include "node/messages/log_messages.h"
+#include "node/messages/status_messages.h"
 
 namespace harbor {
 namespace {

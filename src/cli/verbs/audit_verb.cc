@@ -3,7 +3,7 @@
 #include "cli/verbs/admin.h"
 #include "cli/verbs/past_time.h"
 #include "cli/verbs/verb.h"
-#include "cluster/members/audit_trail.h"
+#include "cluster/members/records/audit_trail.h"
 
 namespace harbor {
 namespace {

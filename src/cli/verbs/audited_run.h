@@ -6,7 +6,7 @@
 #include <list>
 
 #include "cli/verbs/verb.h"
-#include "cluster/members/audit_trail.h"
+#include "cluster/members/records/audit_trail.h"
 #include "front/config/config.h"
 
 namespace harbor {

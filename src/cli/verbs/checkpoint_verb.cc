@@ -2,9 +2,9 @@
 
 #include "cli/verbs/admin.h"
 #include "cli/verbs/verb.h"
-#include "cluster/members/landing_streams.h"
-#include "node/completeness.h"
-#include "node/log_messages.h"
+#include "cluster/members/placement/landing_streams.h"
+#include "node/messages/log_messages.h"
+#include "node/time/completeness.h"
 
 namespace harbor {
 namespace {

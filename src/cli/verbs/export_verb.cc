@@ -10,7 +10,7 @@
 #include "front/rdb/file_writer.h"
 #include "front/status/words.h"
 #include "log/state/unfinished.h"
-#include "node/branch_shedding.h"
+#include "node/branches/branch_shedding.h"
 
 namespace harbor {
 namespace {

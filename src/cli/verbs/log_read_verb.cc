@@ -1,7 +1,7 @@
 #include "cli/verbs/admin.h"
 #include "cli/verbs/verb.h"
 #include "log/state/entry_json.h"
-#include "node/log_messages.h"
+#include "node/messages/log_messages.h"
 
 namespace harbor {
 namespace {

@@ -3,7 +3,7 @@
 #include "cli/operate/duties.h"
 #include "cli/verbs/admin.h"
 #include "cli/verbs/verb.h"
-#include "cluster/members/eviction.h"
+#include "cluster/members/upkeep/eviction.h"
 #include "core/system/posix_disk.h"
 #include "front/config/print.h"
 

@@ -3,8 +3,8 @@
 #include <set>
 
 #include "cli/verbs/admin.h"
-#include "cluster/members/landing_streams.h"
-#include "node/status_messages.h"
+#include "cluster/members/placement/landing_streams.h"
+#include "node/messages/status_messages.h"
 
 namespace harbor {
 namespace {

@@ -2,8 +2,8 @@
 
 #include "cli/verbs/admin.h"
 #include "cli/verbs/verb.h"
-#include "cluster/members/landing_streams.h"
-#include "node/log_messages.h"
+#include "cluster/members/placement/landing_streams.h"
+#include "node/messages/log_messages.h"
 
 namespace harbor {
 namespace {

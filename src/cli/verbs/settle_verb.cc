@@ -9,8 +9,8 @@
 #include "front/status/clock_advice.h"
 #include "front/status/reading.h"
 #include "front/status/words.h"
-#include "node/clock_keeper.h"
-#include "node/log_messages.h"
+#include "node/messages/log_messages.h"
+#include "node/time/clock_keeper.h"
 
 namespace harbor {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "cluster/etcd/etcd_json.h"
-#include "cluster/members/record_check.h"
+#include "cluster/members/records/record_check.h"
 #include "core/runtime/future.h"
 
 namespace harbor {

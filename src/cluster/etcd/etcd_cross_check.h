@@ -5,7 +5,7 @@
 // their check. So an answer counts only if another member bears it out.
 
 #include "cluster/etcd/etcd_gateway.h"
-#include "cluster/members/meta_store.h"
+#include "cluster/members/records/meta_store.h"
 
 namespace harbor {
 

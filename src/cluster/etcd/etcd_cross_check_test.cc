@@ -4,7 +4,7 @@
 #include "cluster/etcd/checked_feed.h"
 #include "cluster/etcd/etcd_gateway.h"
 #include "cluster/etcd/etcd_store.h"
-#include "cluster/members/view.h"
+#include "cluster/members/records/view.h"
 #include "core/runtime/call_counts.h"
 #include "core/runtime/promise.h"
 #include "testkit/fakes/test_etcd.h"

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "cluster/etcd/etcd_gateway.h"
-#include "cluster/members/meta_store.h"
+#include "cluster/members/records/meta_store.h"
 
 namespace harbor {
 

@@ -10,7 +10,7 @@
 #include <cstring>
 #include <sstream>
 
-#include "cluster/members/meta_store.h"
+#include "cluster/members/records/meta_store.h"
 #include "core/base/slots.h"
 
 namespace harbor {

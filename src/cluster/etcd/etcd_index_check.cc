@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "cluster/members/record_check.h"
+#include "cluster/members/records/record_check.h"
 #include "core/base/checksum.h"
 
 namespace harbor {

@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "cluster/members/meta_store.h"
+#include "cluster/members/records/meta_store.h"
 
 namespace harbor::etcd_json {
 

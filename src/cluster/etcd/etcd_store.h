@@ -3,8 +3,8 @@
 #include <map>
 #include <memory>
 
-#include "cluster/members/checked_store.h"
-#include "cluster/members/store_health.h"
+#include "cluster/members/records/checked_store.h"
+#include "cluster/members/records/store_health.h"
 #include "core/runtime/signal.h"
 #include "core/system/tls_credentials.h"
 

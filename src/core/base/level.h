@@ -21,7 +21,8 @@ enum class FormatLevel : uint8_t {
   kStringsAndHashes = 1,
   kCollections = 2,
   kSafeguards = 3,  // Records of who holds, sends and may drop data.
-  kNewest = kSafeguards,
+  kContinuity = 4,  // All that 0.5.0 adds.
+  kNewest = kContinuity,
   kRetired = 255,  // Of a format that is only read. No log is at this level.
 };
 

@@ -2,8 +2,8 @@
 
 #include <filesystem>
 
-#include "front/resp/options.h"
-#include "node/core_options.h"
+#include "front/resp/protocol/options.h"
+#include "node/messages/core_options.h"
 
 namespace harbor {
 

@@ -1,7 +1,7 @@
 #include <set>
 
-#include "cluster/members/callee.h"
-#include "cluster/members/domains.h"
+#include "cluster/members/placement/domains.h"
+#include "cluster/members/records/callee.h"
 #include "core/base/slots.h"
 #include "core/system/posix_disk.h"
 #include "front/config/config.h"

@@ -3,8 +3,8 @@
 // Values as people write them, in files and on command lines. Parsers throw kInvalid, with an
 // example of a good value.
 
-#include "cluster/members/view.h"
-#include "front/resp/users.h"
+#include "cluster/members/records/view.h"
+#include "front/resp/auth/users.h"
 
 namespace harbor {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "front/resp/client_stream.h"
-#include "front/resp/session.h"
+#include "front/resp/session/session.h"
 
 namespace harbor::resp {
 

@@ -1,6 +1,6 @@
 #include "front/resp/fellow_ports.h"
 
-#include "front/resp/node.h"
+#include "front/resp/session/node.h"
 
 namespace harbor::resp {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
-#include "front/resp/read_hints.h"
+#include "front/resp/jobs/read_hints.h"
 #include "testkit/fakes/session_fixture.h"
 
 namespace harbor::resp {

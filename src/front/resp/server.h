@@ -3,8 +3,8 @@
 #include <functional>
 #include <memory>
 
-#include "front/resp/counters.h"
-#include "front/resp/options.h"
+#include "front/resp/protocol/counters.h"
+#include "front/resp/protocol/options.h"
 #include "log/owner/served_log.h"
 
 namespace boost::asio {

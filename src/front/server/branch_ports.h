@@ -2,7 +2,7 @@
 
 #include "core/runtime/rpc.h"
 #include "front/resp/server.h"
-#include "node/branch_router.h"
+#include "node/branches/branch_router.h"
 
 namespace harbor {
 

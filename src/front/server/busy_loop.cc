@@ -5,7 +5,7 @@
 #include <mutex>
 #include <thread>
 
-#include "cluster/members/detector.h"
+#include "cluster/members/upkeep/detector.h"
 #include "core/runtime/ticks.h"
 #include "core/system/asio_loop.h"
 #include "core/system/tls_network.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/members/cluster.h"
+#include "cluster/members/site/cluster.h"
 #include "core/system/tls_credentials.h"
 
 namespace harbor {

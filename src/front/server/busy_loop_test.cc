@@ -3,7 +3,7 @@
 #include <future>
 #include <thread>
 
-#include "cluster/members/detector.h"
+#include "cluster/members/upkeep/detector.h"
 #include "core/runtime/promise.h"
 #include "core/runtime/ready.h"
 #include "testkit/fakes/test_node.h"

@@ -24,9 +24,9 @@
 #include "front/server/user_watch.h"
 #include "front/web/server.h"
 #include "log/rocks/rocks_engine.h"
-#include "node/audit_keeper.h"
 #include "node/core.h"
-#include "node/peer_catch_up.h"
+#include "node/joining/audit_keeper.h"
+#include "node/requests/peer_catch_up.h"
 #include "storage/blocks/local_cache.h"
 
 namespace harbor {

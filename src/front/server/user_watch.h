@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "core/runtime/task.h"
-#include "front/resp/users.h"
+#include "front/resp/auth/users.h"
 
 namespace harbor {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <list>
 
-#include "cluster/members/power_cuts.h"
+#include "cluster/members/placement/power_cuts.h"
 #include "front/status/clock_advice.h"
 #include "front/status/etcd_advice.h"
 #include "front/status/role_advice.h"

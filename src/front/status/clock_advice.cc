@@ -1,6 +1,6 @@
 #include "front/status/clock_advice.h"
 
-#include "cluster/members/clock.h"
+#include "cluster/members/time/clock.h"
 #include "front/status/words.h"
 
 namespace harbor {

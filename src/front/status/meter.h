@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "node/status_messages.h"
+#include "node/messages/status_messages.h"
 
 namespace harbor {
 

@@ -4,12 +4,12 @@
 #include <cmath>
 #include <cstring>
 
-#include "cluster/members/giving_way.h"
-#include "cluster/members/health.h"
-#include "cluster/members/landing_streams.h"
-#include "cluster/members/placement.h"
+#include "cluster/members/placement/giving_way.h"
+#include "cluster/members/placement/health.h"
+#include "cluster/members/placement/landing_streams.h"
+#include "cluster/members/placement/placement.h"
 #include "front/status/advice.h"
-#include "node/branch_shedding.h"
+#include "node/branches/branch_shedding.h"
 
 namespace harbor {
 namespace {

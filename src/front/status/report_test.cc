@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "cluster/members/landing_streams.h"
+#include "cluster/members/placement/landing_streams.h"
 #include "front/status/complaints.h"
 #include "front/status/json.h"
 #include "front/status/screen.h"

@@ -1,7 +1,7 @@
 #include "front/status/survey.h"
 
-#include "cluster/members/callee.h"
-#include "cluster/members/old_etcd.h"
+#include "cluster/members/records/callee.h"
+#include "cluster/members/site/old_etcd.h"
 
 namespace harbor {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/members/store_health.h"
+#include "cluster/members/records/store_health.h"
 #include "front/status/reading.h"
 
 namespace harbor {

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <span>
 
-#include "cluster/members/health.h"
+#include "cluster/members/placement/health.h"
 #include "core/runtime/call_counts.h"
 #include "core/runtime/stages.h"
 #include "front/status/report.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "front/resp/counters.h"
+#include "front/resp/protocol/counters.h"
 #include "front/status/reading.h"
 #include "front/web/process.h"
 

@@ -4,7 +4,7 @@
 #include <filesystem>
 
 #include "core/base/base64.h"
-#include "front/resp/authenticator.h"
+#include "front/resp/auth/authenticator.h"
 #include "front/status/reporter.h"
 #include "front/web/dashboard.h"
 #include "front/web/http_port.h"

@@ -3,8 +3,8 @@
 #include <functional>
 #include <memory>
 
-#include "front/resp/counters.h"
-#include "front/resp/users.h"
+#include "front/resp/auth/users.h"
+#include "front/resp/protocol/counters.h"
 #include "node/core.h"
 
 namespace boost::asio {

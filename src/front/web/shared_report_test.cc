@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "cluster/members/old_etcd.h"
+#include "cluster/members/site/old_etcd.h"
 #include "testkit/fakes/fake_readings.h"
 #include "testkit/world/world.h"
 

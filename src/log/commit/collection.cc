@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/members/retry_pause.h"
+#include "cluster/members/records/retry_pause.h"
 #include "core/runtime/promise.h"
 #include "log/commit/relayed_collect.h"
 

@@ -3,7 +3,7 @@
 #include "log/commit/rounds.h"
 // What passes between a log's owner and the owners of its landing streams, the landers.
 
-#include "cluster/members/cluster.h"
+#include "cluster/members/site/cluster.h"
 #include "log/format/chunk.h"
 #include "log/format/grant.h"
 

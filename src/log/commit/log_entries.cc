@@ -308,7 +308,7 @@ Task<std::vector<Chunk>> LogEntries::ReadStored(Position from, size_t byte_limit
       if (bytes >= byte_limit && !chunks.empty()) break;
       Position next = place.next;
       bool whole = true;
-      for (Chunk& chunk : UnpackStripe<LogStripe>(stripe).chunks) {
+      for (Chunk& chunk : UnpackStripe<LogStripe>(context_.cluster.stripe_keys(), stripe).chunks) {
         HARBOR_CHECK(chunk.first == next);
         next = chunk.last + 1;
         if (chunk.last < from) continue;

@@ -45,8 +45,8 @@ Task<> LogWriter::Append(std::vector<Chunk> chunks) {
     stripe.whole = open_->Whole().to_ullong();
     using enum ExtentWriter::Telling;
     is_committing_ = true;
-    const bool is_committed =
-        co_await open_->Append(PackStripe(stripe), TellsOfEachCommit() ? kHolders : kNone);
+    const bool is_committed = co_await open_->Append(
+        PackStripe(context_.cluster.stripe_keys(), stripe), TellsOfEachCommit() ? kHolders : kNone);
     is_committing_ = false;
     if (is_committed) break;
   }
@@ -153,8 +153,9 @@ Task<> LogWriter::RecordNewSpare() {
   // This node is the one holder whose death needs no spare.
   std::vector<NodeId> avoid = open_->nodes();
   std::erase(avoid, context_.cluster.self());
-  auto spare = co_await context_.OpenExtent(StreamKind::kLog, std::move(avoid),
-                                            [](const Extent&) { return PackStripe(LogStripe{}); });
+  auto spare = co_await context_.OpenExtent(
+      StreamKind::kLog, std::move(avoid),
+      [this](const Extent&) { return PackStripe(context_.cluster.stripe_keys(), LogStripe{}); });
   Edit::Roll roll{.open = open_->extent(), .spare = spare->extent()};
   if (left_) {
     roll.sealed = left_->extent;

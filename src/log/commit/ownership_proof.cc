@@ -1,6 +1,6 @@
 #include "log/commit/ownership_proof.h"
 
-#include "cluster/members/domains.h"
+#include "cluster/members/placement/domains.h"
 #include "storage/blocks/messages.h"
 
 namespace harbor {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/members/landing_streams.h"
+#include "cluster/members/placement/landing_streams.h"
 #include "core/runtime/stages.h"
 
 namespace harbor {

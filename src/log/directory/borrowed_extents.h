@@ -6,7 +6,7 @@
 
 #include <set>
 
-#include "cluster/members/cluster.h"
+#include "cluster/members/site/cluster.h"
 #include "core/runtime/backoff.h"
 #include "storage/stream/extent_table.h"
 

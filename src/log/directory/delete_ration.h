@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/members/placement.h"
+#include "cluster/members/placement/placement.h"
 #include "log/directory/node_share.h"
 
 namespace harbor {

@@ -1,6 +1,6 @@
 #include "log/directory/directory.h"
 
-#include "cluster/members/placement.h"
+#include "cluster/members/placement/placement.h"
 #include "core/runtime/ticks.h"
 
 namespace harbor {
@@ -152,7 +152,9 @@ size_t Directory::StripeBytes() const {
 
 Task<bool> Directory::AppendRecord(BytesView record) {
   while (!record.empty()) {
-    if (!co_await writer_->Append(TakeDirectoryStripe(record, StripeBytes()))) co_return false;
+    if (!co_await writer_->Append(
+            TakeDirectoryStripe(context_.cluster.stripe_keys(), record, StripeBytes())))
+      co_return false;
   }
   co_return true;
 }
@@ -181,7 +183,7 @@ Task<> Directory::MoveToNewExtent(BytesView edits) {
     BytesView rest;
     const auto first_stripe = [&](const Extent& self) {
       rest = snapshot;
-      return TakeDirectoryStripe(rest, StripeBytes(), self);
+      return TakeDirectoryStripe(context_.cluster.stripe_keys(), rest, StripeBytes(), self);
     };
     auto fresh = co_await context_.OpenExtent(StreamKind::kDirectory, {}, first_stripe);
     if (writer_) former_.push_back(writer_->extent());

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/members/placement.h"
+#include "cluster/members/placement/placement.h"
 
 namespace harbor {
 namespace {

@@ -86,9 +86,10 @@ DirectoryState Reloaded(const DirectoryState& state) {
   const Bytes snapshot = PackSnapshot(state);
   std::vector<Stripe> stripes;
   for (BytesView rest = snapshot; !rest.empty();) {
-    stripes.push_back({stripes.size(), stripes.size() + 1, TakeDirectoryStripe(rest, 50)});
+    stripes.push_back(
+        {stripes.size(), stripes.size() + 1, TakeDirectoryStripe({}, rest, 50).bytes()});
   }
-  return ReplayDirectory(stripes).state;
+  return ReplayDirectory({}, stripes).state;
 }
 
 TEST(DirectoryState, KeepsWhatWholeCopiesOfTheFilesWouldAndReleasesTheRest) {
@@ -128,11 +129,11 @@ TEST(DirectoryReplay, IgnoresARecordThatIsNotWhole) {
   const Bytes edits = Pack(std::vector<Edit>{{.write_file = Edit::WriteFile{"a", "x"}}});
   BytesView rest = snapshot;
   DirectoryReplay replay;
-  replay.Add({0, 1, TakeDirectoryStripe(rest, kMiB)});
+  replay.Add({}, {0, 1, TakeDirectoryStripe({}, rest, kMiB).bytes()});
   rest = edits;
-  replay.Add({1, 2, TakeDirectoryStripe(rest, edits.size() - 1)});
+  replay.Add({}, {1, 2, TakeDirectoryStripe({}, rest, edits.size() - 1).bytes()});
   EXPECT_TRUE(replay.directory().state.files.empty());
-  replay.Add({2, 3, TakeDirectoryStripe(rest, kMiB)});
+  replay.Add({}, {2, 3, TakeDirectoryStripe({}, rest, kMiB).bytes()});
   EXPECT_TRUE(replay.directory().state.files.contains("a"));
   EXPECT_EQ(replay.directory().self.length, 1);
 }

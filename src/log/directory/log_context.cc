@@ -1,8 +1,8 @@
 #include "log/directory/log_context.h"
 
-#include "cluster/members/giving_way.h"
-#include "cluster/members/landing_streams.h"
-#include "cluster/members/placement.h"
+#include "cluster/members/placement/giving_way.h"
+#include "cluster/members/placement/landing_streams.h"
+#include "cluster/members/placement/placement.h"
 #include "core/base/checksum.h"
 #include "log/directory/narrowing.h"
 #include "storage/blocks/messages.h"
@@ -37,7 +37,8 @@ uint64_t SeedForIds(const Cluster& cluster) {
 }
 
 Task<std::unique_ptr<ExtentWriter>> LogContext::OpenExtent(
-    StreamKind kind, std::vector<NodeId> avoid, std::function<Bytes(const Extent&)> first_stripe) {
+    StreamKind kind, std::vector<NodeId> avoid,
+    std::function<StoredPayload(const Extent&)> first_stripe) {
   // An extra whole copy is a third of a commit's messages. Extra parity is too cheap to wait for.
   // So is a landing stream's copy, since many nodes share its cost. See journal/noisy-hosts.md.
   const bool hands_over =

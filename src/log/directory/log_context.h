@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/members/ownership.h"
+#include "cluster/members/placement/ownership.h"
 #include "log/directory/delete_ration.h"
 #include "log/directory/node_share.h"
 #include "log/directory/options.h"
@@ -44,8 +44,9 @@ class LogContext {
 
   // Opens an extent by committing `first_stripe(extent)` to it. Tries other nodes for some seconds,
   // and throws kUnavailable if there are too few or it never works.
-  Task<std::unique_ptr<ExtentWriter>> OpenExtent(StreamKind kind, std::vector<NodeId> avoid,
-                                                 std::function<Bytes(const Extent&)> first_stripe);
+  Task<std::unique_ptr<ExtentWriter>> OpenExtent(
+      StreamKind kind, std::vector<NodeId> avoid,
+      std::function<StoredPayload(const Extent&)> first_stripe);
   // Whether there are enough nodes for a new extent.
   bool FullWidth() const;
   // Whether too few are up, or have lately taken a new extent.

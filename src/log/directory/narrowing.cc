@@ -1,7 +1,7 @@
 #include "log/directory/narrowing.h"
 
-#include "cluster/members/detector.h"
-#include "cluster/members/power_cuts.h"
+#include "cluster/members/placement/power_cuts.h"
+#include "cluster/members/upkeep/detector.h"
 #include "core/erasure/stripe.h"
 
 namespace harbor {

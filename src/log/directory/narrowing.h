@@ -8,7 +8,7 @@
 // and not merely late, is never a reason to do without extra holders before then. This decides only
 // when an extent opens, and nothing about what commits. testkit/model/narrowing.pml checks it.
 
-#include "cluster/members/cluster.h"
+#include "cluster/members/site/cluster.h"
 #include "core/runtime/scope.h"
 #include "log/directory/shortage.h"
 

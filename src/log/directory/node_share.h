@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "cluster/members/joint_commits.h"
+#include "cluster/members/site/joint_commits.h"
 #include "core/base/demand_shares.h"
 #include "core/runtime/credit.h"
 #include "log/directory/flush_pace.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/members/clock.h"
+#include "cluster/members/time/clock.h"
 #include "log/format/history.h"
 #include "log/format/leads.h"
 

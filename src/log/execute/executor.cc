@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "cluster/members/placement.h"
+#include "cluster/members/placement/placement.h"
 #include "core/runtime/stages.h"
 #include "core/runtime/ticks.h"
 #include "log/commit/stream_sender.h"

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "cluster/members/placement.h"
+#include "cluster/members/placement/placement.h"
 #include "log/state/rows.h"
 #include "log/takeover/takeover.h"
 

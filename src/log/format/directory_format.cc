@@ -15,10 +15,11 @@ DirectoryState UnpackSnapshot(BytesView bytes) {
 
 }  // namespace
 
-Bytes TakeDirectoryStripe(BytesView& record, size_t limit, std::optional<Extent> self) {
+StoredPayload TakeDirectoryStripe(const StripeKeys& keys, BytesView& record, size_t limit,
+                                  std::optional<Extent> self) {
   const BytesView part = record.substr(0, limit);
   record.remove_prefix(part.size());
-  return PackStripe(DirectoryStripe{Bytes(part), !record.empty(), std::move(self)});
+  return PackStripe(keys, DirectoryStripe{Bytes(part), !record.empty(), std::move(self)});
 }
 
 Bytes PackSnapshot(const DirectoryState& state) {
@@ -28,10 +29,10 @@ Bytes PackSnapshot(const DirectoryState& state) {
   return bytes;
 }
 
-void DirectoryReplay::Add(const Stripe& stripe) {
+void DirectoryReplay::Add(const StripeKeys& keys, const Stripe& stripe) {
   HARBOR_CHECK(stripe.offset == offset_);
   offset_ = stripe.next_offset;
-  auto [part, more, self] = UnpackStripe<DirectoryStripe>(stripe);
+  auto [part, more, self] = UnpackStripe<DirectoryStripe>(keys, stripe);
   if (self) directory_.self = std::move(*self);
   if (records_ == 0) {
     directory_.self.length = stripe.next_offset;
@@ -51,10 +52,10 @@ void DirectoryReplay::Add(const Stripe& stripe) {
   }
 }
 
-DirectorySnapshot ReplayDirectory(std::span<const Stripe> stripes) {
+DirectorySnapshot ReplayDirectory(const StripeKeys& keys, std::span<const Stripe> stripes) {
   DirectoryReplay replay;
   for (const Stripe& stripe : stripes) {
-    replay.Add(stripe);
+    replay.Add(keys, stripe);
   }
   HARBOR_CHECK(replay.records() > 0);
   return std::move(replay.directory());

@@ -17,7 +17,8 @@ struct DirectoryStripe {
 };
 
 // The payload of the stripe that holds the next `limit` bytes of a record.
-Bytes TakeDirectoryStripe(BytesView& record, size_t limit, std::optional<Extent> self = {});
+StoredPayload TakeDirectoryStripe(const StripeKeys& keys, BytesView& record, size_t limit,
+                                  std::optional<Extent> self = {});
 
 // Leaves out the incarnations of sealed extents' holders, which no later epoch needs.
 Bytes PackSnapshot(const DirectoryState& state);
@@ -31,7 +32,7 @@ struct DirectorySnapshot {
 class DirectoryReplay {
  public:
   // Throws kRefused for another version, and kCorrupt.
-  void Add(const Stripe& stripe);
+  void Add(const StripeKeys& keys, const Stripe& stripe);
 
   uint64_t offset() const { return offset_; }  // Of the next stripe.
   size_t records() const { return records_; }
@@ -47,6 +48,6 @@ class DirectoryReplay {
 };
 
 // The stripes must hold the whole snapshot.
-DirectorySnapshot ReplayDirectory(std::span<const Stripe> stripes);
+DirectorySnapshot ReplayDirectory(const StripeKeys& keys, std::span<const Stripe> stripes);
 
 }  // namespace harbor

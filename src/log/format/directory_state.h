@@ -47,11 +47,11 @@ struct DirectoryState {
   Mishaps mishaps;  // Of a landing stream.
   // Of a branch's log: the last entry that it shares with its parent. Its own entries come after.
   std::optional<LogPoint> fork;
-  // These two keep the invariants of cluster/members/awaited.h.
+  // These two keep the invariants of cluster/members/records/awaited.h.
   Added<std::map<std::string, PeerEvidence>> peer_evidence;
   Added<CatchUpGoal> catch_up;
   Added<std::vector<CopyId>> damaged;  // Keeps the invariant of storage/repair/damage_notes.h.
-  // A standby may have confirmed so much before its disks forgot. See mirror/recollection.h.
+  // A standby may have confirmed so much before its disks forgot. See mirror/loss/recollection.h.
   Added<Position> owed;
   // The first and last positions that it dropped, the last few times that it went back. No reader
   // goes on from one of them unwarned.

@@ -2,7 +2,7 @@
 
 // One change to a log's directory.
 
-#include "cluster/members/settings.h"
+#include "cluster/members/records/settings.h"
 #include "log/format/grant.h"
 #include "log/format/history.h"
 #include "log/format/leads.h"

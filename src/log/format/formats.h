@@ -74,14 +74,15 @@ struct Pointer {
 constexpr uint8_t kStripeFormatVersion = 1;
 
 template <class T>
-Bytes PackStripe(const T& payload) {
-  return PackVersioned(kStripeFormatVersion, payload);
+StoredPayload PackStripe(const StripeKeys& keys, const T& payload) {
+  return keys.Wrap(PackVersioned(kStripeFormatVersion, payload));
 }
 
 template <class T>
-T UnpackStripe(const Stripe& stripe) {
+T UnpackStripe(const StripeKeys& keys, const Stripe& stripe) {
   if (stripe.IsTrailer()) return {};
-  return UnpackVersioned<T>(kStripeFormatVersion, "a log or directory stripe", stripe.payload);
+  return UnpackVersioned<T>(kStripeFormatVersion, "a log or directory stripe",
+                            keys.Unwrap(stripe.payload));
 }
 
 // Makes `segment` cover the next chunk too.

@@ -9,7 +9,7 @@ namespace harbor {
 namespace {
 
 Bytes InOneStripe(BytesView record, std::optional<Extent> self = {}) {
-  return TakeDirectoryStripe(record, kMiB, std::move(self));
+  return TakeDirectoryStripe({}, record, kMiB, std::move(self)).bytes();
 }
 
 Bytes FromHex(const std::string& text) {
@@ -31,7 +31,7 @@ TEST(EarlierReleases, DirectoryEdits) {
           "070204030593099407020403062818010192ce01020304ce0506070800c2c0c0940a920c646680c0c0c0"
           "c0c000c09ec0c0c094a16da27879c39092a161a162939407020403019308940703010300c09301000ac0"
           "c0c00f00c0c2c0")};
-  const Bytes record = UnpackStripe<DirectoryStripe>(stripe).part;
+  const Bytes record = UnpackStripe<DirectoryStripe>({}, stripe).part;
   EXPECT_EQ(Pack(UnpackWhole<std::vector<Edit>>("edits", record)), Pack(SampleEdits()));
 }
 
@@ -47,7 +47,7 @@ TEST(EarlierReleases, DirectoryEditsOfRelease3) {
           "2818010192ce01020304ce0506070800c2c0c0940a920c646680c0c0c0c0c000c0c0c0c0c0c0c0c0c0c0"
           "c0c0c0dc001ac0c0c094a16da27879c39092a161a162939407020403019308940703010300c09301000a"
           "c0c0c00f00c0c0c0c0c0c0c0c0c0c0c0c0c0c2c0")};
-  const Bytes record = UnpackStripe<DirectoryStripe>(stripe).part;
+  const Bytes record = UnpackStripe<DirectoryStripe>({}, stripe).part;
   EXPECT_EQ(Pack(UnpackWhole<std::vector<Edit>>("edits", record)), Pack(SampleEdits()));
 }
 
@@ -55,7 +55,7 @@ TEST(EarlierReleases, DirectorySnapshot) {
   const DirectoryState state = SampleState();
   const Bytes stripe = InOneStripe(PackSnapshot(state), SampleExtent(5, StreamKind::kDirectory));
   const std::vector<Stripe> stripes = {{0, 1, stripe}};
-  EXPECT_EQ(PackSnapshot(ReplayDirectory(stripes).state), PackSnapshot(state));
+  EXPECT_EQ(PackSnapshot(ReplayDirectory({}, stripes).state), PackSnapshot(state));
   // As earlier releases wrote it.
   const Bytes earlier = FromHex(
       "0193d9ebc0019e9d0100a2647292010200000100900000930000000091919801212201912300000093a1"
@@ -65,7 +65,7 @@ TEST(EarlierReleases, DirectorySnapshot) {
       "0c646683a16193a091940702040318a162c0a16dc00fc00093920000009003ac02090807020102080101"
       "0028180100020702040312010101281801000503010403020108070605c29a94070205019201019293cd"
       "012c9407020501059309940702050106281801009000c2");
-  EXPECT_EQ(PackSnapshot(ReplayDirectory(std::vector<Stripe>{{0, 1, earlier}}).state),
+  EXPECT_EQ(PackSnapshot(ReplayDirectory({}, std::vector<Stripe>{{0, 1, earlier}}).state),
             PackSnapshot(state));
 }
 
@@ -137,12 +137,12 @@ TEST_F(UnknownVersion, OfALogStripeIsRefused) {
 }
 
 TEST_F(UnknownVersion, OfBlocksIsRefusedAndNotDroppedAsATornTail) {
-  Append(open_, PackStripe(LogStripe{}), 2);
+  Append(open_, PackStripe({}, LogStripe{}).bytes(), 2);
   ExpectRefusal("a block");
 }
 
 TEST_F(UnknownVersion, OfBlocksIsNotReportedAsDamageByAReader) {
-  Append(open_, PackStripe(LogStripe{}), 2);
+  Append(open_, PackStripe({}, LogStripe{}).bytes(), 2);
   const uint64_t offset = std::exchange(open_.length, 2 * open_.length);
   const DamageReport report = [](const CopyId&, const Holder&) { ADD_FAILURE(); };
   const auto read =

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/members/time_base.h"
+#include "cluster/members/records/time_base.h"
 #include "log/format/retired.h"
 #include "log/state/log_time.h"
 

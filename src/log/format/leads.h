@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "cluster/members/time_base.h"
+#include "cluster/members/records/time_base.h"
 #include "log/state/gaps.h"
 
 namespace harbor {

@@ -2,7 +2,7 @@
 
 // Where a copy's rows and entries came from, and which keys it holds.
 
-#include "cluster/members/peer.h"
+#include "cluster/members/records/peer.h"
 #include "log/format/history.h"
 
 namespace harbor {

@@ -94,7 +94,9 @@ class PastOfALog : public testing::Test {
   void Reload() {
     const Bytes snapshot = PackSnapshot(state_);
     BytesView rest = snapshot;
-    state_ = ReplayDirectory(std::vector<Stripe>{{0, 1, TakeDirectoryStripe(rest, kMiB)}}).state;
+    state_ = ReplayDirectory(
+                 {}, std::vector<Stripe>{{0, 1, TakeDirectoryStripe({}, rest, kMiB).bytes()}})
+                 .state;
   }
 
   std::mt19937 random_{1};

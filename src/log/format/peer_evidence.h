@@ -2,7 +2,7 @@
 
 // What a log stores about confirmations, so that it outlives the log's owner.
 
-#include "cluster/members/awaited.h"
+#include "cluster/members/records/awaited.h"
 #include "log/format/past.h"
 
 namespace harbor {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "cluster/members/clock.h"
-#include "cluster/members/reign.h"
+#include "cluster/members/records/reign.h"
+#include "cluster/members/time/clock.h"
 #include "log/format/history.h"
 
 namespace harbor {

@@ -22,7 +22,8 @@ void FoundPieces::Read(const Inheritance& found) {
     sealed.push_back(found.state.extents.at(segment.extent));
   }
   for (const Stripe& stripe : found.last_stripes) {
-    std::ranges::move(PiecesIn(stripe), std::back_inserter(pieces_));
+    std::ranges::move(PiecesIn(context_.cluster.stripe_keys(), stripe),
+                      std::back_inserter(pieces_));
   }
   if (!pieces_.empty()) sealed.pop_back();
   scope_.Spawn(ReadSealed(std::move(sealed)));

@@ -1,6 +1,6 @@
 #include "log/landing/lander.h"
 
-#include "cluster/members/placement.h"
+#include "cluster/members/placement/placement.h"
 #include "core/runtime/ticks.h"
 #include "log/commit/record_limits.h"
 #include "log/directory/loss.h"

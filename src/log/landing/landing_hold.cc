@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/members/landing_streams.h"
+#include "cluster/members/placement/landing_streams.h"
 #include "log/landing/stream_records.h"
 
 namespace harbor {

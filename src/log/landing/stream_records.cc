@@ -16,13 +16,14 @@ Task<> ReadExtent(LogContext& context, Extent extent, StoredPieces& pieces) {
                              Priority::kRead, context.ReportDamage());
     offset = stripes.back().next_offset;
     // Heirs are waiting, and a stream's extents unpack to many megabytes.
-    StoredPieces more = co_await Blocking([stripes = std::move(stripes)] {
-      StoredPieces all;
-      for (const Stripe& stripe : stripes) {
-        std::ranges::move(PiecesIn(stripe), std::back_inserter(all));
-      }
-      return all;
-    });
+    StoredPieces more =
+        co_await Blocking([keys = context.cluster.stripe_keys(), stripes = std::move(stripes)] {
+          StoredPieces all;
+          for (const Stripe& stripe : stripes) {
+            std::ranges::move(PiecesIn(keys, stripe), std::back_inserter(all));
+          }
+          return all;
+        });
     std::ranges::move(more, std::back_inserter(pieces));
   }
 }
@@ -55,9 +56,9 @@ std::vector<Piece> PiecesOf(const Chunk& record) {
                                          record.compressed ? plain : record.bytes);
 }
 
-StoredPieces PiecesIn(const Stripe& stripe) {
+StoredPieces PiecesIn(const StripeKeys& keys, const Stripe& stripe) {
   StoredPieces pieces;
-  for (const Chunk& record : UnpackStripe<LogStripe>(stripe).chunks) {
+  for (const Chunk& record : UnpackStripe<LogStripe>(keys, stripe).chunks) {
     for (Piece& piece : PiecesOf(record)) {
       pieces.emplace_back(std::move(piece), record.first);
     }

@@ -26,7 +26,7 @@ class RecordRoom {
 // Tiny pieces come plain, since they compress better and for less CPU together.
 Chunk RecordOf(const std::vector<Piece>& pieces, Position position);
 std::vector<Piece> PiecesOf(const Chunk& record);
-StoredPieces PiecesIn(const Stripe& stripe);
+StoredPieces PiecesIn(const StripeKeys& keys, const Stripe& stripe);
 // In any order. Throws kUnavailable.
 Task<StoredPieces> ReadPieces(LogContext& context, std::vector<Extent> extents);
 

@@ -1,6 +1,6 @@
 #include "log/landing/voiding.h"
 
-#include "cluster/members/landing_streams.h"
+#include "cluster/members/placement/landing_streams.h"
 #include "core/runtime/ticks.h"
 #include "log/commit/collection.h"
 

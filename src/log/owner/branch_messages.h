@@ -1,6 +1,6 @@
 #pragma once
 
-// How a branch's logs come by their parents' state. See cluster/members/branch.h.
+// How a branch's logs come by their parents' state. See cluster/members/records/branch.h.
 
 #include "log/format/chunk.h"
 #include "log/format/edit.h"

@@ -1,6 +1,6 @@
 #include "log/owner/directory_catalog.h"
 
-#include "cluster/members/landing_streams.h"
+#include "cluster/members/placement/landing_streams.h"
 #include "log/takeover/witnesses.h"
 
 namespace harbor {

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/members/giving_way.h"
+#include "cluster/members/placement/giving_way.h"
 
 namespace harbor {
 namespace {

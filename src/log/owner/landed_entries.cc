@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/members/landing_streams.h"
+#include "cluster/members/placement/landing_streams.h"
 #include "core/runtime/racers.h"
 #include "core/runtime/ticks.h"
 #include "log/commit/node_tick.h"

@@ -1,6 +1,6 @@
 #include "log/owner/log_store.h"
 
-#include "cluster/members/domains.h"
+#include "cluster/members/placement/domains.h"
 #include "core/runtime/ticks.h"
 #include "log/takeover/recovered_streams.h"
 #include "log/takeover/witnesses.h"

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/members/placement.h"
+#include "cluster/members/placement/placement.h"
 #include "core/runtime/backoff.h"
 
 namespace harbor {

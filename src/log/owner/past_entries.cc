@@ -51,7 +51,7 @@ Task<> KeptEntries::FetchTrimmed() {
                                  Priority::kCompaction, context.ReportDamage()));
     if (FindPastSegment(state, next_) == nullptr) FailAsGone(open_log_, next_);
     for (const Stripe& stripe : *stripes) {
-      for (Chunk& chunk : UnpackStripe<LogStripe>(stripe).chunks) {
+      for (Chunk& chunk : UnpackStripe<LogStripe>(context.cluster.stripe_keys(), stripe).chunks) {
         if (chunk.last >= next_ && chunk.first <= through_.position)
           chunks.push_back(std::move(chunk));
       }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/members/view.h"
+#include "cluster/members/records/view.h"
 #include "log/state/job.h"
 
 namespace harbor {

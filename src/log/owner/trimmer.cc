@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
-#include "cluster/members/giving_way.h"
-#include "cluster/members/placement.h"
+#include "cluster/members/placement/giving_way.h"
+#include "cluster/members/placement/placement.h"
 #include "log/format/step_back.h"
 #include "log/takeover/takeover.h"
 

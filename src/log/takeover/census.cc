@@ -1,6 +1,6 @@
 #include "log/takeover/census.h"
 
-#include "cluster/members/domains.h"
+#include "cluster/members/placement/domains.h"
 #include "log/takeover/census_tree.h"
 
 namespace harbor {

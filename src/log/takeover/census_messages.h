@@ -2,7 +2,7 @@
 
 // What a census asks of every node, and what comes back.
 
-#include "cluster/members/etcd_memory.h"
+#include "cluster/members/site/etcd_memory.h"
 #include "core/erasure/stripe.h"
 
 namespace harbor {

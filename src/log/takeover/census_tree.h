@@ -13,7 +13,7 @@
 #include <set>
 #include <span>
 
-#include "cluster/members/cluster.h"
+#include "cluster/members/site/cluster.h"
 #include "log/takeover/census_messages.h"
 
 namespace harbor {

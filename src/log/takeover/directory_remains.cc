@@ -25,7 +25,8 @@ bool IsFollowed(const std::vector<Bytes>& copies, Code code, const StripeId& str
   return false;
 }
 
-DirectoryRemains Replay(const std::vector<Bytes>& copies, Code code, const CopyId& extent) {
+DirectoryRemains Replay(const StripeKeys& keys, const std::vector<Bytes>& copies, Code code,
+                        const CopyId& extent) {
   DirectoryRemains remains{extent};
   try {
     while (true) {
@@ -36,7 +37,7 @@ DirectoryRemains Replay(const std::vector<Bytes>& copies, Code code, const CopyI
         return remains;
       }
       const uint64_t next = stripe.offset + blocks[0].stored.size();
-      remains.replay.Add({stripe.offset, next, DecodeStripe(code, stripe, blocks)});
+      remains.replay.Add(keys, {stripe.offset, next, DecodeStripe(code, stripe, blocks)});
     }
   } catch (const Error& error) {
     if (error.fault() == Fault::kRefused) throw;
@@ -45,8 +46,9 @@ DirectoryRemains Replay(const std::vector<Bytes>& copies, Code code, const CopyI
   }
 }
 
-Task<DirectoryRemains> Read(Network& network, const std::vector<Callee>& holders, Code code,
-                            CopyId extent, std::vector<std::pair<NodeId, Error>>& unread) {
+Task<DirectoryRemains> Read(Network& network, const StripeKeys& keys,
+                            const std::vector<Callee>& holders, Code code, CopyId extent,
+                            std::vector<std::pair<NodeId, Error>>& unread) {
   const auto read = [&](size_t i) { return SalvageWholeCopy(network, holders[i], extent); };
   auto answers = co_await ForEach<Salvaged>(holders.size(), kMaxWidth, read);
   std::vector<Bytes> copies;
@@ -60,18 +62,19 @@ Task<DirectoryRemains> Read(Network& network, const std::vector<Callee>& holders
       unread.emplace_back(node, Error(Fault::kIo, "a bad sector"));
     copies.push_back(std::move(answers[i]->bytes));
   }
-  co_return co_await Blocking(
-      [copies = std::move(copies), code, extent] { return Replay(copies, code, extent); });
+  co_return co_await Blocking([keys, copies = std::move(copies), code, extent] {
+    return Replay(keys, copies, code, extent);
+  });
 }
 
 }  // namespace
 
-Task<LatestDirectory> FindLatestDirectory(Network& network, const DirectoryHolders& directories,
-                                          Code code,
+Task<LatestDirectory> FindLatestDirectory(Network& network, const StripeKeys& keys,
+                                          const DirectoryHolders& directories, Code code,
                                           std::function<bool(const DirectoryRemains&)> is_wanted) {
   LatestDirectory latest;
   for (const auto& [extent, holders] : directories) {
-    DirectoryRemains remains = co_await Read(network, holders, code, extent, latest.unread);
+    DirectoryRemains remains = co_await Read(network, keys, holders, code, extent, latest.unread);
     if (!is_wanted(remains)) continue;
     latest.remains = std::move(remains);
     break;

@@ -25,8 +25,8 @@ struct LatestDirectory {
 
 // Reads the directories in turn, until one is wanted. Fences nothing. Throws kRefused for another
 // format version.
-Task<LatestDirectory> FindLatestDirectory(Network& network, const DirectoryHolders& directories,
-                                          Code code,
+Task<LatestDirectory> FindLatestDirectory(Network& network, const StripeKeys& keys,
+                                          const DirectoryHolders& directories, Code code,
                                           std::function<bool(const DirectoryRemains&)> is_wanted);
 
 }  // namespace harbor

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/members/landing_streams.h"
+#include "cluster/members/placement/landing_streams.h"
 #include "log/directory/loss.h"
 #include "log/directory/salvage.h"
 #include "log/takeover/decision.h"

@@ -9,9 +9,10 @@ namespace {
 constexpr Duration kReportInterval = 500ms;
 
 // Where the log's own extents end, without a stripe that is unsure.
-Position SureEnd(const Inheritance& found) {
+Position SureEnd(const StripeKeys& keys, const Inheritance& found) {
   for (size_t i = found.last_stripes.size(); found.last_is_unsure && i > 0; --i) {
-    const std::vector<Chunk> chunks = UnpackStripe<LogStripe>(found.last_stripes[i - 1]).chunks;
+    const std::vector<Chunk> chunks =
+        UnpackStripe<LogStripe>(keys, found.last_stripes[i - 1]).chunks;
     if (!chunks.empty()) return chunks.front().first - 1;
   }
   return found.state.SealedEnd().position;
@@ -63,7 +64,7 @@ Task<StreamsWord> CollectLanded(LogContext& context, Intent intent, Inheritance&
     found.landed_through = found.end();
     co_return {};
   }
-  const Position stored = SureEnd(found);
+  const Position stored = SureEnd(context.cluster.stripe_keys(), found);
   const bool stores_all = state.grant.is_own() && intent == Intent::kWrite &&
                           !IsJustRecovered(*found.pointer, context.claim.epoch());
   std::map<LogId, std::optional<Error>> awaited;  // With what each last said.

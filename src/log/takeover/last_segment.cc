@@ -4,10 +4,11 @@
 
 namespace harbor {
 
-void SealAfter(DirectoryState& state, Extent extent, std::span<const Stripe> stripes) {
+void SealAfter(const StripeKeys& keys, DirectoryState& state, Extent extent,
+               std::span<const Stripe> stripes) {
   Segment segment = SegmentAfter(extent.id, state.SealedEnd());
   for (const Stripe& stripe : stripes) {
-    for (const Chunk& chunk : UnpackStripe<LogStripe>(stripe).chunks) {
+    for (const Chunk& chunk : UnpackStripe<LogStripe>(keys, stripe).chunks) {
       Extend(segment, chunk);
     }
   }
@@ -15,15 +16,16 @@ void SealAfter(DirectoryState& state, Extent extent, std::span<const Stripe> str
   state.PushSegment(extent, segment);
 }
 
-std::vector<Chunk> CutTail(DirectoryState& state, std::span<const Stripe> stripes, Position last) {
+std::vector<Chunk> CutTail(const StripeKeys& keys, DirectoryState& state,
+                           std::span<const Stripe> stripes, Position last) {
   Extent extent = state.PopSegment();
   std::vector<Chunk> tail;
   size_t kept = stripes.size();
   while (tail.empty() || tail.front().first > last) {
     HARBOR_CHECK(kept > 1);
-    tail = UnpackStripe<LogStripe>(stripes[--kept]).chunks;
+    tail = UnpackStripe<LogStripe>(keys, stripes[--kept]).chunks;
   }
-  SealAfter(state, extent, stripes.first(kept));
+  SealAfter(keys, state, extent, stripes.first(kept));
   std::erase_if(tail, [last](const Chunk& chunk) { return chunk.first > last; });
   if (tail.back().last > last) tail.back() = PlainChunk(*Slice(RunOf(tail.back()), 0, last));
   return tail;

@@ -8,10 +8,12 @@
 namespace harbor {
 
 // Adds `extent` to the sealed segments, ending after these stripes.
-void SealAfter(DirectoryState& state, Extent extent, std::span<const Stripe> stripes);
+void SealAfter(const StripeKeys& keys, DirectoryState& state, Extent extent,
+               std::span<const Stripe> stripes);
 
 // Ends the last segment before the stripe that holds `last`, and yields that stripe's entries up to
 // there, to be written again.
-std::vector<Chunk> CutTail(DirectoryState& state, std::span<const Stripe> stripes, Position last);
+std::vector<Chunk> CutTail(const StripeKeys& keys, DirectoryState& state,
+                           std::span<const Stripe> stripes, Position last);
 
 }  // namespace harbor

@@ -2,7 +2,7 @@
 
 // Copies that show a log to have gone on beyond a directory, though no later directory is left.
 
-#include "cluster/members/callee.h"
+#include "cluster/members/records/callee.h"
 #include "log/format/directory_state.h"
 
 namespace harbor {

@@ -5,7 +5,7 @@
 
 #include <deque>
 
-#include "cluster/members/cluster.h"
+#include "cluster/members/site/cluster.h"
 #include "core/runtime/promise.h"
 #include "storage/blocks/block_store.h"
 

@@ -1,4 +1,4 @@
-#include "cluster/members/landing_streams.h"
+#include "cluster/members/placement/landing_streams.h"
 #include "log/commit/record_limits.h"
 #include "log/directory/loss.h"
 #include "log/takeover/last_segment.h"
@@ -66,7 +66,8 @@ Task<TakenOver> OpenForReads(LogContext& context, Inheritance found, std::set<In
   }
   // The last stripe is served from memory, since its holders may be too few to decode it again.
   std::vector<Chunk> tail;
-  if (!found.last_stripes.empty()) tail = CutTail(state, found.last_stripes, last);
+  if (!found.last_stripes.empty())
+    tail = CutTail(context.cluster.stripe_keys(), state, found.last_stripes, last);
 
   taken.directory =
       std::make_unique<Directory>(context, std::move(state), found.pointer->directory);

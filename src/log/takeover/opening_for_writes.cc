@@ -40,7 +40,7 @@ Task<std::vector<Chunk>> Rewind(LogContext& context, DirectoryState& state, Posi
     const bool lost =
         stripes.Is(Fault::kUnavailable) && co_await IsLostForGood(context.cluster, extent);
     NoteLostExtents(context, state, lost ? std::vector{extent.id} : std::vector<CopyId>{});
-    if (!lost) co_return CutTail(state, *stripes, last);
+    if (!lost) co_return CutTail(context.cluster.stripe_keys(), state, *stripes, last);
     co_await context.AwaitConsent(Now() + kReadAgainInterval);
   }
 }
@@ -78,7 +78,7 @@ Task<Tail> TakeTail(LogContext& context, Inheritance& found) {
     state.NoteDropped(*state.rewind_to + 1, std::max(last, state.committed));
     tail = co_await Rewind(context, state, *state.rewind_to);
   } else if (!found.last_stripes.empty()) {
-    tail = CutTail(state, found.last_stripes, last);
+    tail = CutTail(context.cluster.stripe_keys(), state, found.last_stripes, last);
   }
   Segment segment = SegmentAfter({}, state.SealedEnd());
   for (const Chunk& chunk : tail) {
@@ -107,7 +107,7 @@ Task<Writer> OpenWithTail(LogContext& context, Writer open, std::vector<LogStrip
   if (!open->Sound()) open = co_await OpenEmptyExtent(context);
   for (size_t stored = 0; stored < tail.size();) {
     tail[stored].whole = open->Whole().to_ullong();
-    if (co_await open->Append(PackStripe(tail[stored++]))) continue;
+    if (co_await open->Append(PackStripe(context.cluster.stripe_keys(), tail[stored++]))) continue;
     open = co_await OpenEmptyExtent(context);
     stored = 0;
   }
@@ -143,8 +143,9 @@ void BeginEpoch(const LogContext& context, DirectoryState& state, Position last)
 }  // namespace
 
 Task<Writer> OpenEmptyExtent(LogContext& context) {
-  return context.OpenExtent(StreamKind::kLog, {},
-                            [](const Extent&) { return PackStripe(LogStripe{}); });
+  return context.OpenExtent(StreamKind::kLog, {}, [&context](const Extent&) {
+    return PackStripe(context.cluster.stripe_keys(), LogStripe{});
+  });
 }
 
 Task<TakenOver> OpenForWrites(LogContext& context, Inheritance found, Writer first) {

@@ -1,6 +1,6 @@
 #include "log/takeover/search.h"
 
-#include "cluster/members/detector.h"
+#include "cluster/members/upkeep/detector.h"
 #include "log/directory/loss.h"
 #include "log/format/directory_format.h"
 #include "log/takeover/last_segment.h"
@@ -53,13 +53,14 @@ class Search {
     Recovered directory = co_await Recover(pointer.directory, recorded);
     found.pointer = {pointer.directory, {{.directory = EndOf(directory)}}, pointer.committed};
     found.pointer->passed_over = pointer.passed_over;
-    DirectoryReplay replay = co_await Blocking([stripes = std::move(directory.stripes)] {
-      DirectoryReplay all;
-      for (const Stripe& stripe : stripes) {
-        all.Add(stripe);
-      }
-      return all;
-    });
+    DirectoryReplay replay = co_await Blocking(
+        [keys = context_.cluster.stripe_keys(), stripes = std::move(directory.stripes)] {
+          DirectoryReplay all;
+          for (const Stripe& stripe : stripes) {
+            all.Add(keys, stripe);
+          }
+          return all;
+        });
     searched_.has_directory = replay.records() > 0;
     if (searched_.has_directory) {
       found.state = std::move(replay.directory().state);
@@ -138,17 +139,18 @@ class Search {
     }
     if (stripes.size() > 1) {
       // The writer had moved on, and said where the open extent ends.
-      const auto before = UnpackStripe<LogStripe>(stripes[1]).predecessor;
+      const auto before =
+          UnpackStripe<LogStripe>(context_.cluster.stripe_keys(), stripes[1]).predecessor;
       HARBOR_CHECK(before && before->segment.extent == open.id);
       open.length = ends.open.length = before->length;
       open.payload_bytes = before->payload_bytes;
       open.stripes = before->stripes;
       state.PushSegment(open, before->segment);
-      SealAfter(state, *spare, stripes);
+      SealAfter(context_.cluster.stripe_keys(), state, *spare, stripes);
     } else {
       last = std::move(*(co_await open_stripes.Next())->result);
       ends.open = EndOf(last);
-      SealAfter(state, open, stripes);
+      SealAfter(context_.cluster.stripe_keys(), state, open, stripes);
     }
     const Position marked = std::max(found.pointer->committed, state.committed);
     found.last_is_unsure = last.last_is_unsure && marked < state.SealedEnd().position;

@@ -4,9 +4,9 @@
 
 #include <ranges>
 
-#include "cluster/members/etcd_memory.h"
-#include "cluster/members/landing_streams.h"
-#include "cluster/members/record_check.h"
+#include "cluster/members/placement/landing_streams.h"
+#include "cluster/members/records/record_check.h"
+#include "cluster/members/site/etcd_memory.h"
 #include "core/runtime/backoff.h"
 #include "core/runtime/promise.h"
 #include "log/takeover/census.h"
@@ -108,8 +108,8 @@ Task<std::optional<Pointer::Doubt>> FindWitness(LogContext& context, Census& cen
     // `recover` rightly passes over a second record that was never committed. A third shows it was.
     return shows_old_etcd(remains.extent) || remains.replay.records() >= 3;
   };
-  const LatestDirectory found = co_await FindLatestDirectory(cluster.network(), directories,
-                                                             cluster.settings().code, is_witness);
+  const LatestDirectory found = co_await FindLatestDirectory(
+      cluster.network(), cluster.stripe_keys(), directories, cluster.settings().code, is_witness);
   if (!found.unread.empty()) census.only_begun.clear();
   if (!found.remains) {
     for (const auto& [node, error] : found.unread) {

@@ -4,7 +4,7 @@
 #include <numeric>
 #include <ranges>
 
-#include "cluster/members/placement.h"
+#include "cluster/members/placement/placement.h"
 #include "core/base/checksum.h"
 #include "core/runtime/ticks.h"
 

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "cluster/members/cluster.h"
+#include "cluster/members/site/cluster.h"
 #include "core/runtime/patience.h"
 #include "storage/blocks/directory_listing.h"
 

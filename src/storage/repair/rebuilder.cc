@@ -4,7 +4,7 @@
 
 #include <numeric>
 
-#include "cluster/members/placement.h"
+#include "cluster/members/placement/placement.h"
 #include "storage/repair/trial_read.h"
 
 namespace harbor {

@@ -3,7 +3,7 @@
 // Copies that are damaged in different places may still give every stripe, and a disk that fails to
 // read may recover. So only a try at reading an extent shows that it is lost.
 
-#include "cluster/members/cluster.h"
+#include "cluster/members/site/cluster.h"
 #include "storage/stream/extent.h"
 
 namespace harbor {

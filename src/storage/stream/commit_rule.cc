@@ -1,6 +1,6 @@
 #include "storage/stream/commit_rule.h"
 
-#include "cluster/members/landing_streams.h"
+#include "cluster/members/placement/landing_streams.h"
 
 namespace harbor {
 

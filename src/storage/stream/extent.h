@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/members/view.h"
+#include "cluster/members/records/view.h"
 #include "core/erasure/table_layout.h"
 
 namespace harbor {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/members/cluster.h"
+#include "cluster/members/site/cluster.h"
 #include "storage/stream/intake.h"
 
 namespace harbor {

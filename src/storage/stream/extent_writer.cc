@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/members/placement.h"
+#include "cluster/members/placement/placement.h"
 #include "storage/blocks/messages.h"
 
 namespace harbor {
@@ -70,7 +70,7 @@ Extent ExtentWriter::ToCheck() const {
   return checked;
 }
 
-Task<std::vector<NodeId>> ExtentWriter::Open(Bytes payload) {
+Task<std::vector<NodeId>> ExtentWriter::Open(StoredPayload payload) {
   HARBOR_CHECK(extent().length == 0);
   const bool committed = co_await Append(std::move(payload));
   std::vector<NodeId> missing;
@@ -84,15 +84,15 @@ Task<std::vector<NodeId>> ExtentWriter::Open(Bytes payload) {
   co_return missing;
 }
 
-Task<bool> ExtentWriter::Append(Bytes payload, Telling telling) {
+Task<bool> ExtentWriter::Append(StoredPayload payload, Telling telling) {
   if (failed_) co_return false;
   Extent& extent = fresh_.extent;
-  const size_t payload_bytes = payload.size();
+  const size_t payload_bytes = payload.bytes().size();
   const CommitRule rule(cluster_.settings().code, extent);
   const bool trailer = rule.HasTrailerAt(extent.length);
   uint64_t end = 0;
   try {
-    end = co_await Commit(extent.length, std::move(payload));
+    end = co_await Commit(extent.length, std::move(payload).bytes());
     if (trailer) end = co_await Commit(end, {});
     if (telling == Telling::kHolders) co_await TellHolders(end);
   } catch (const Error& error) {

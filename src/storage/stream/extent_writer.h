@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "cluster/members/cluster.h"
+#include "cluster/members/site/cluster.h"
 #include "storage/stream/copy_ids.h"
 #include "storage/stream/holder_feeds.h"
 
@@ -46,10 +46,10 @@ class ExtentWriter {
 
   // Writes stripe 0, which every holder must take: a takeover can tell nothing from one that does
   // not know the extent. Yields the nodes that failed or were late, if any. Throws kFenced.
-  Task<std::vector<NodeId>> Open(Bytes payload);
+  Task<std::vector<NodeId>> Open(StoredPayload payload);
   // Yields false, now and from then on, if the stripe or its trailer did not commit. The extent's
   // length then has neither. Throws kFenced.
-  Task<bool> Append(Bytes payload, Telling telling = Telling::kNone);
+  Task<bool> Append(StoredPayload payload, Telling telling = Telling::kNone);
   bool failed() const { return failed_; }
   // Whether a new extent would be no better: no holder has failed or is down, restarted, leaving,
   // or needlessly full or slow, and it has the extra holders that it could have.

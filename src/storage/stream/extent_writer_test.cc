@@ -13,7 +13,9 @@ constexpr Duration kQuick = 30ms;
 // An open extent with as many extra holders as may be late.
 class ExtraHolders : public testing::TestWithParam<std::tuple<Code, Duration>> {
  protected:
-  ExtraHolders() { EXPECT_TRUE(rig_.world.Run(writer_.Open(payloads_[0])).empty()); }
+  ExtraHolders() {
+    EXPECT_TRUE(rig_.world.Run(writer_.Open(StripeKeys().Wrap(payloads_[0]))).empty());
+  }
 
   ExtentWriter NewWriter() {
     const auto nodes = AddExtras(rig_.cluster, PlaceInGroup(rig_.cluster, 1), extras_);
@@ -28,8 +30,8 @@ class ExtraHolders : public testing::TestWithParam<std::tuple<Code, Duration>> {
     }
   }
   bool Append(size_t size = 100) {
-    return rig_.world.Run(
-        writer_.Append(payloads_.emplace_back(RandomBytes(rig_.world.rng(), size))));
+    return rig_.world.Run(writer_.Append(
+        StripeKeys().Wrap(payloads_.emplace_back(RandomBytes(rig_.world.rng(), size)))));
   }
   bool Vouch() { return rig_.world.Run(HoldersVouch(rig_.cluster, writer_.extent(), kSlowHolder)); }
 
@@ -112,7 +114,8 @@ TEST_P(ExtraHolders, AnExtentOpensOnlyOnAllAndSoonNamesThoseThatAreLate) {
   ExtentWriter second = NewWriter();
   PauseFirst(1);
   const Instant start = Now();
-  EXPECT_EQ(rig_.world.Run(second.Open("first")), std::vector{writer_.nodes()[0]});
+  EXPECT_EQ(rig_.world.Run(second.Open(StripeKeys().Wrap("first"))),
+            std::vector{writer_.nodes()[0]});
   EXPECT_LT(Now() - start, kSlowHolder / 3);
 }
 
@@ -131,11 +134,11 @@ TEST(WholeCopies, CommitAndVouchWithAllHoldersButOneAndAreSealedWithThree) {
     const auto nodes = AddExtras(rig.cluster, PlaceInGroup(rig.cluster, 1), count - 3);
     ExtentWriter writer(rig.cluster, NewExtent(rig.cluster, rig.ids, StreamKind::kLog, nodes),
                         {Priority::kCommit, kSlowHolder, 3ms});
-    ASSERT_TRUE(rig.world.Run(writer.Open("first")).empty());
+    ASSERT_TRUE(rig.world.Run(writer.Open(StripeKeys().Wrap("first"))).empty());
     for (const size_t place : {0, 1}) {
       rig.HolderOf(writer.extent(), place).machine.Pause();
       EXPECT_EQ(rig.world.Run(HoldersVouch(rig.cluster, writer.extent(), kSlowHolder)), place == 0);
-      EXPECT_EQ(rig.world.Run(writer.Append("entries")), place == 0);
+      EXPECT_EQ(rig.world.Run(writer.Append(StripeKeys().Wrap("entries"))), place == 0);
     }
     EXPECT_EQ(writer.Sealed().holders.size(), 3U);
   }
@@ -156,7 +159,7 @@ bool OutlastsAStall(size_t others_failed, Duration calm = 0s) {
   sim::Machine& stalled = rig.nodes.at(holders[0]).machine;
   stalled.Pause();
   Loop::current->At(Now() + 900ms, [&stalled] { stalled.Resume(); });
-  return rig.world.Run(writer.Append("entries"));
+  return rig.world.Run(writer.Append(StripeKeys().Wrap("entries")));
 }
 
 TEST(SlowHolder, IsLeftWhileFewNodesAreSlow) {
@@ -177,7 +180,7 @@ TEST(SlowHolder, ThatKeepsStallingIsLeftAsSoonEachTime) {
     ExtentWriter writer(rig.cluster, NewExtent(rig.cluster, rig.ids, StreamKind::kLog, holders),
                         {.slow_holder = kSlowHolder});
     const Instant start = Now();
-    EXPECT_FALSE(rig.world.Run(writer.Append("entries")));
+    EXPECT_FALSE(rig.world.Run(writer.Append(StripeKeys().Wrap("entries"))));
     EXPECT_LT(Now() - start, 400ms);
     rig.world.RunFor(5100ms);
   }

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "cluster/members/cluster.h"
+#include "cluster/members/site/cluster.h"
 #include "core/runtime/scope.h"
 #include "storage/stream/commit_rule.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/members/cluster.h"
+#include "cluster/members/site/cluster.h"
 #include "storage/blocks/messages.h"
 #include "storage/stream/byte_window.h"
 #include "storage/stream/extent.h"

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "cluster/members/retry_pause.h"
+#include "cluster/members/records/retry_pause.h"
 #include "core/runtime/other_disk.h"
 #include "core/runtime/patience.h"
 #include "storage/stream/extent_judge.h"

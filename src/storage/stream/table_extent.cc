@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "cluster/members/placement.h"
+#include "cluster/members/placement/placement.h"
 #include "storage/blocks/messages.h"
 #include "storage/stream/cell_reader.h"
 #include "storage/stream/extent_writer.h"

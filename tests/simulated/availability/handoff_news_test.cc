@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "node/handoff_messages.h"
+#include "node/messages/handoff_messages.h"
 #include "testkit/simulator/scenario.h"
 
 namespace harbor::simulate {

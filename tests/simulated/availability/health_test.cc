@@ -1,13 +1,13 @@
 // Nodes that stutter, have a slow path, fall silent or return.
 
-#include "cluster/members/health.h"
+#include "cluster/members/placement/health.h"
 
 #include <gtest/gtest.h>
 
 #include <ranges>
 
-#include "cluster/members/detector.h"
-#include "cluster/members/view_follower.h"
+#include "cluster/members/upkeep/detector.h"
+#include "cluster/members/upkeep/view_follower.h"
 #include "testkit/simulator/scenario.h"
 
 namespace harbor::simulate {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "node/log_host.h"
+#include "node/host/log_host.h"
 #include "testkit/simulator/scenario.h"
 #include "testkit/simulator/storage_audit.h"
 

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "node/log_messages.h"
+#include "node/messages/log_messages.h"
 #include "storage/stream/commit_rule.h"
 #include "testkit/simulator/scenario.h"
 #include "testkit/simulator/storage_audit.h"

@@ -7,9 +7,9 @@
 #include <random>
 
 #include "cli/operate/duties.h"
-#include "cluster/members/landing_streams.h"
-#include "cluster/members/placement.h"
-#include "node/log_host.h"
+#include "cluster/members/placement/landing_streams.h"
+#include "cluster/members/placement/placement.h"
+#include "node/host/log_host.h"
 #include "testkit/simulator/clocks_fixture.h"
 #include "testkit/simulator/command.h"
 #include "testkit/simulator/console.h"

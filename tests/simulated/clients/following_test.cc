@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "core/base/slots.h"
-#include "node/primary_search.h"
+#include "node/requests/primary_search.h"
 #include "testkit/simulator/client_ports.h"
 #include "testkit/simulator/operator.h"
 #include "testkit/simulator/scenario.h"

@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
-#include "cluster/members/landing_streams.h"
+#include "cluster/members/placement/landing_streams.h"
 #include "log/format/formats.h"
-#include "node/log_host.h"
+#include "node/host/log_host.h"
 #include "testkit/simulator/scenario.h"
 
 namespace harbor::simulate {

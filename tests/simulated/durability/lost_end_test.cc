@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "mirror/recollection.h"
-#include "node/log_messages.h"
+#include "mirror/loss/recollection.h"
+#include "node/messages/log_messages.h"
 #include "testkit/simulator/scenario.h"
 
 namespace harbor::simulate {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "cluster/members/landing_streams.h"
+#include "cluster/members/placement/landing_streams.h"
 #include "testkit/simulator/lost_extents.h"
 
 namespace harbor::simulate {

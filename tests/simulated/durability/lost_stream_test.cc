@@ -4,7 +4,7 @@
 
 #include "cli/operate/loss_request.h"
 #include "cli/operate/lost_streams.h"
-#include "mirror/messages.h"
+#include "mirror/wire/messages.h"
 #include "testkit/simulator/lost_extents.h"
 #include "testkit/simulator/stream_commit_fixture.h"
 

@@ -3,7 +3,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "mirror/recollection.h"
+#include "mirror/loss/recollection.h"
 #include "testkit/simulator/scenario.h"
 
 namespace harbor::simulate {

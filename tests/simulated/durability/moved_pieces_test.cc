@@ -2,9 +2,9 @@
 
 #include <gtest/gtest.h>
 
-#include "cluster/members/landing_streams.h"
+#include "cluster/members/placement/landing_streams.h"
 #include "log/commit/record_limits.h"
-#include "node/log_host.h"
+#include "node/host/log_host.h"
 #include "testkit/simulator/lost_etcd_fixture.h"
 
 namespace harbor::simulate {

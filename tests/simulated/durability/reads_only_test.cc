@@ -3,9 +3,9 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "cluster/members/landing_streams.h"
+#include "cluster/members/placement/landing_streams.h"
 #include "log/commit/collection.h"
-#include "mirror/messages.h"
+#include "mirror/wire/messages.h"
 #include "testkit/simulator/operator.h"
 #include "testkit/simulator/scenario.h"
 

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "node/log_messages.h"
-#include "node/status_messages.h"
+#include "node/messages/log_messages.h"
+#include "node/messages/status_messages.h"
 #include "testkit/simulator/scenario.h"
 
 namespace harbor::simulate {

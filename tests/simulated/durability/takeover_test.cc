@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "cluster/members/detector.h"
-#include "cluster/members/landing_streams.h"
+#include "cluster/members/placement/landing_streams.h"
+#include "cluster/members/upkeep/detector.h"
 #include "storage/blocks/messages.h"
 #include "testkit/simulator/operator.h"
 #include "testkit/simulator/scenario.h"

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "cluster/members/landing_streams.h"
-#include "node/comparison.h"
+#include "cluster/members/placement/landing_streams.h"
+#include "node/host/comparison.h"
 #include "storage/blocks/complete_copy.h"
 #include "testkit/simulator/operator.h"
 #include "testkit/simulator/scenario.h"

@@ -1,7 +1,7 @@
 // A process can be paused between any two readings of its clock, which a simulated one is not.
 
-#include "mirror/clock_comparison.h"
-#include "node/log_host.h"
+#include "mirror/wire/clock_comparison.h"
+#include "node/host/log_host.h"
 #include "testkit/simulator/clocks_fixture.h"
 
 namespace harbor::simulate {

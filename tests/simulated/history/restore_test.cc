@@ -6,7 +6,7 @@
 #include "cli/operate/key_source.h"
 #include "log/state/slot_note.h"
 #include "log/state/unfinished.h"
-#include "node/guarded_writes.h"
+#include "node/requests/guarded_writes.h"
 #include "testkit/fakes/sample_keys.h"
 #include "testkit/simulator/command.h"
 #include "testkit/simulator/past_fixture.h"

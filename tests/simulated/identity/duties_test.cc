@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "core/runtime/promise.h"
-#include "node/checked_file.h"
+#include "node/joining/checked_file.h"
 #include "testkit/simulator/scenario.h"
 
 namespace harbor::simulate {

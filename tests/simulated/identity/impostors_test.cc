@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "node/identity.h"
+#include "node/joining/identity.h"
 #include "testkit/fakes/test_errors.h"
 #include "testkit/simulator/operator.h"
 #include "testkit/simulator/scenario.h"

@@ -1,6 +1,6 @@
 // A node that writes much gets a landing stream of its own, for as long as it does.
 
-#include "cluster/members/landing_streams.h"
+#include "cluster/members/placement/landing_streams.h"
 #include "log/commit/collection.h"
 #include "testkit/simulator/lost_etcd_fixture.h"
 

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "core/runtime/promise.h"
-#include "node/log_messages.h"
+#include "node/messages/log_messages.h"
 #include "testkit/simulator/scenario.h"
 
 namespace harbor::simulate {

@@ -1,6 +1,6 @@
 // A full disk has millions of files, and listing one log's can take longer than most calls may.
 
-#include "cluster/members/landing_streams.h"
+#include "cluster/members/placement/landing_streams.h"
 #include "testkit/simulator/lost_etcd_fixture.h"
 
 namespace harbor::simulate {

@@ -5,7 +5,7 @@
 
 #include <random>
 
-#include "cluster/members/giving_way.h"
+#include "cluster/members/placement/giving_way.h"
 #include "testkit/simulator/operator.h"
 #include "testkit/simulator/scenario.h"
 

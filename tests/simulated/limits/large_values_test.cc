@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "core/runtime/promise.h"
-#include "mirror/messages.h"
+#include "mirror/wire/messages.h"
 #include "storage/blocks/messages.h"
 #include "testkit/simulator/scenario.h"
 

@@ -2,9 +2,9 @@
 
 #include <gtest/gtest.h>
 
-#include "cluster/members/landing_streams.h"
+#include "cluster/members/placement/landing_streams.h"
 #include "log/commit/collection.h"
-#include "mirror/messages.h"
+#include "mirror/wire/messages.h"
 #include "testkit/simulator/lost_etcd_fixture.h"
 
 namespace harbor::simulate {

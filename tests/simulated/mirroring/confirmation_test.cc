@@ -3,9 +3,9 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "cluster/members/landing_streams.h"
+#include "cluster/members/placement/landing_streams.h"
 #include "log/commit/collection.h"
-#include "mirror/loss_notice.h"
+#include "mirror/loss/loss_notice.h"
 #include "storage/blocks/messages.h"
 #include "testkit/simulator/console.h"
 #include "testkit/simulator/lost_extents.h"

@@ -1,10 +1,10 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "cluster/members/landing_streams.h"
+#include "cluster/members/placement/landing_streams.h"
 #include "log/commit/collection.h"
 #include "log/format/formats.h"
-#include "mirror/messages.h"
+#include "mirror/wire/messages.h"
 #include "storage/blocks/messages.h"
 #include "testkit/simulator/lost_extents.h"
 #include "testkit/simulator/operator.h"

@@ -1,13 +1,13 @@
 // What one node may conclude from another's word that a peer has caught up.
 
-#include "node/peer_catch_up.h"
+#include "node/requests/peer_catch_up.h"
 
 #include <gtest/gtest.h>
 
 #include <ranges>
 
 #include "core/runtime/promise.h"
-#include "node/log_messages.h"
+#include "node/messages/log_messages.h"
 #include "storage/blocks/messages.h"
 #include "testkit/simulator/operator.h"
 #include "testkit/simulator/scenario.h"

@@ -4,7 +4,7 @@
 
 #include "core/runtime/promise.h"
 #include "log/state/rows.h"
-#include "node/comparison.h"
+#include "node/host/comparison.h"
 #include "testkit/simulator/operator.h"
 #include "testkit/simulator/scenario.h"
 

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "cluster/members/landing_streams.h"
+#include "cluster/members/placement/landing_streams.h"
 #include "core/base/checksum.h"
 #include "log/commit/collection.h"
 #include "storage/blocks/messages.h"

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "log/format/formats.h"
-#include "mirror/messages.h"
+#include "mirror/wire/messages.h"
 #include "storage/blocks/messages.h"
 #include "testkit/simulator/scenario.h"
 
@@ -413,7 +413,7 @@ TEST(Shipping, LargeCommitsGoAsTheyWereStoredAmongSmallOnes) {
       if (append.copy.log != Scenario::kLog) return Fate{};
       const Bytes& block = append.bytes;
       const Stripe stripe{.payload = block.substr(kBlockHeaderBytes)};
-      const Bytes frames = UnpackStripe<LogStripe>(stripe).chunks.back().bytes;
+      const Bytes frames = UnpackStripe<LogStripe>({}, stripe).chunks.back().bytes;
       if (frames.size() > 16 * kKiB) stored.push_back(frames);
     }
     if (message.method != Batch::kMethod || message.reply != nullptr) return Fate{};

@@ -2,9 +2,9 @@
 
 #include <gtest/gtest.h>
 
-#include "mirror/messages.h"
-#include "node/log_messages.h"
-#include "node/status_messages.h"
+#include "mirror/wire/messages.h"
+#include "node/messages/log_messages.h"
+#include "node/messages/status_messages.h"
 #include "testkit/simulator/scenario.h"
 
 namespace harbor::simulate {

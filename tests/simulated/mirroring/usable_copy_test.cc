@@ -4,7 +4,7 @@
 
 #include <ranges>
 
-#include "node/log_messages.h"
+#include "node/messages/log_messages.h"
 #include "storage/blocks/messages.h"
 #include "testkit/simulator/lost_extents.h"
 

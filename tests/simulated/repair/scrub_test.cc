@@ -3,7 +3,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "node/log_messages.h"
+#include "node/messages/log_messages.h"
 #include "storage/blocks/copy_files.h"
 #include "storage/repair/messages.h"
 #include "testkit/simulator/scenario.h"

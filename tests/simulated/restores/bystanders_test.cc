@@ -1,7 +1,7 @@
 // etcd and a log's first holders go back to before its true holders were added, and those are off.
 // All that knows of the lost time is a node that has no directory of the log.
 
-#include "cluster/members/etcd_memory.h"
+#include "cluster/members/site/etcd_memory.h"
 #include "testkit/simulator/lost_etcd_fixture.h"
 
 namespace harbor::simulate {

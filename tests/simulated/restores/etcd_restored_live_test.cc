@@ -1,7 +1,7 @@
 // etcd is restored from a backup while the nodes run on, so no takeover is there to notice.
 
 #include "cli/operate/duties.h"
-#include "cluster/members/old_etcd.h"
+#include "cluster/members/site/old_etcd.h"
 #include "testkit/simulator/lost_etcd_fixture.h"
 
 namespace harbor::simulate {

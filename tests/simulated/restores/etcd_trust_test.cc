@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "cluster/members/record_upkeep.h"
+#include "cluster/members/upkeep/record_upkeep.h"
 #include "testkit/simulator/scenario.h"
 
 namespace harbor::simulate {

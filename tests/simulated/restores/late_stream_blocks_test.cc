@@ -1,7 +1,7 @@
 // etcd is lost, and every disk but one goes back. That one has later blocks of a landing stream,
 // and is off during `recover`.
 
-#include "mirror/messages.h"
+#include "mirror/wire/messages.h"
 #include "storage/blocks/messages.h"
 #include "testkit/simulator/lost_extents.h"
 #include "testkit/simulator/operator.h"

@@ -1,7 +1,7 @@
 // etcd is lost, and every copy of a log's last directory is rolled back. One node has later blocks,
 // but is off during `recover`.
 
-#include "cluster/members/landing_streams.h"
+#include "cluster/members/placement/landing_streams.h"
 #include "testkit/simulator/lost_etcd_fixture.h"
 #include "testkit/simulator/storage_audit.h"
 

@@ -1,7 +1,7 @@
 // Several operators run `recover` at once.
 
 #include "cli/operate/recover.h"
-#include "node/identity_messages.h"
+#include "node/messages/identity_messages.h"
 #include "storage/blocks/directory_listing.h"
 #include "testkit/simulator/command.h"
 #include "testkit/simulator/lost_etcd_fixture.h"

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "node/etcd_relay.h"
+#include "node/joining/etcd_relay.h"
 #include "testkit/simulator/scenario.h"
 
 namespace harbor::simulate {

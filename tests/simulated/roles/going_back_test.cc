@@ -2,7 +2,7 @@
 
 #include "cli/operate/given_up.h"
 #include "core/runtime/promise.h"
-#include "mirror/messages.h"
+#include "mirror/wire/messages.h"
 #include "testkit/simulator/operator.h"
 #include "testkit/simulator/scenario.h"
 

@@ -6,7 +6,7 @@
 #include "cli/operate/branches.h"
 #include "cli/operate/key_source.h"
 #include "cli/operate/peers.h"
-#include "node/branch_shedding.h"
+#include "node/branches/branch_shedding.h"
 #include "testkit/simulator/crowd.h"
 #include "testkit/simulator/lost_etcd_fixture.h"
 #include "testkit/simulator/past_fixture.h"

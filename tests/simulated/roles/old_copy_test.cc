@@ -5,7 +5,7 @@
 
 #include "cli/operate/key_source.h"
 #include "core/runtime/promise.h"
-#include "node/branch_shedding.h"
+#include "node/branches/branch_shedding.h"
 #include "testkit/simulator/lost_etcd_fixture.h"
 #include "testkit/simulator/past_fixture.h"
 

@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
-#include "cluster/members/ownership.h"
+#include "cluster/members/placement/ownership.h"
 #include "core/runtime/promise.h"
-#include "mirror/messages.h"
+#include "mirror/wire/messages.h"
 #include "testkit/simulator/operator.h"
 #include "testkit/simulator/scenario.h"
 

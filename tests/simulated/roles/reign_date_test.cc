@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "cli/operate/promote.h"
-#include "mirror/awaited_word.h"
+#include "mirror/sites/awaited_word.h"
 #include "testkit/fakes/test_errors.h"
 #include "testkit/simulator/clocks_fixture.h"
 #include "testkit/simulator/crowd.h"

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "log/format/formats.h"
-#include "mirror/messages.h"
+#include "mirror/wire/messages.h"
 #include "storage/blocks/messages.h"
 #include "testkit/simulator/operator.h"
 #include "testkit/simulator/scenario.h"

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "mirror/messages.h"
+#include "mirror/wire/messages.h"
 #include "testkit/simulator/crowd.h"
 #include "testkit/simulator/lost_extents.h"
 

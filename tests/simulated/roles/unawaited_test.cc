@@ -5,7 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "cli/operate/peers.h"
-#include "mirror/awaited_word.h"
+#include "mirror/sites/awaited_word.h"
 #include "testkit/fakes/test_errors.h"
 #include "testkit/simulator/console.h"
 #include "testkit/simulator/operator.h"

@@ -4,7 +4,7 @@
 
 #include "cli/operate/recover.h"
 #include "cli/operate/upgrade.h"
-#include "cluster/members/landing_streams.h"
+#include "cluster/members/placement/landing_streams.h"
 #include "testkit/fakes/test_errors.h"
 #include "testkit/simulator/command.h"
 #include "testkit/simulator/console.h"

@@ -1,0 +1,41 @@
+#pragma once
+
+// A cluster's level, and what its members allow. See core/base/level.h.
+
+#include "cluster/members/records/view.h"
+
+namespace harbor {
+
+// Every node writes it in the transaction with which it joins. So a transaction that expects it
+// knows all members' ceilings, even of those that have new names. Its value is empty.
+inline constexpr std::string_view kJoinKey = "harbor/join";
+
+// The highest level that all members know, leaving out the evicted.
+FormatLevel CeilingOf(const View& view);
+
+// Throws kRefused if a program with this ceiling must leave the cluster alone.
+void RequireCeiling(FormatLevel ceiling, const Settings& settings);
+
+// Why a cluster at level `has` cannot take data of level `needed`, and the remedy.
+std::string DescribeLowerLevel(std::string_view cluster, FormatLevel has, FormatLevel needed);
+// Throws kRefused with that text, unless the cluster is at that level or a higher one.
+void RequireLevel(const Settings& settings, FormatLevel needed);
+
+struct Levels {
+  std::string name;  // Of the cluster.
+  ClusterId id{};
+  FormatLevel level = FormatLevel::kUnknown;
+  FormatLevel ceiling = FormatLevel::kUnknown;
+  HARBOR_FIELDS(name, id, level, ceiling);
+};
+
+Levels LevelsOf(const View& view);
+
+// Any node answers.
+struct GetLevels {
+  static constexpr std::string_view kMethod = "mirror.levels";
+  using Reply = Levels;
+  HARBOR_FIELDS();
+};
+
+}  // namespace harbor

@@ -1,0 +1,57 @@
+#pragma once
+
+// What holds back the replies of a confirming user.
+//
+// Invariant: such a user gets a reply that shows anything of a log only once a peer which keeps the
+// reply's keys holds that log through an entry that
+//   - is at or after all that the reply shows or changed,
+//   - was committed after the command reached the log, and
+//   - was written by the same owner in the same tenure, so its position names one entry.
+// The peer took that entry as this cluster's standby, after the command was sent. So it had not
+// been promoted before the command, and a later promotion of it starts from a state that has the
+// reply's. A watermark from before the command proves neither.
+//
+// Every other peer that is awaited, and may keep any of those keys, holds that entry too, or is
+// being seeded and cannot be promoted without it. See cluster/members/records/awaited.h.
+
+#include "front/resp/jobs/keepers.h"
+#include "front/resp/session/node.h"
+
+namespace harbor::resp {
+
+// The one error after which a write may stand.
+constexpr std::string_view kUnconfirmed =
+    "UNCONFIRMED no peer has confirmed this command; it may or may not have taken effect";
+
+// The error for a confirming user if this log can confirm nothing, or else empty.
+std::string WhyNothingIsConfirmed(const ServedLog& log);
+
+using Receipts = Keepers::Receipts;
+
+// For the replies of one job.
+class Confirmation {
+ public:
+  // To be made before the log gets the job.
+  explicit Confirmation(std::shared_ptr<ServedLog> log);
+
+  const std::shared_ptr<const Keepers>& keepers() const { return keepers_; }
+
+  // Has the log commit an entry, if it has none since. For a read that can be done while it runs.
+  void AskForEntry();
+  // To be called once the job has finished.
+  void Request(Duration timeout);
+  // Ends once all of `needs` are met, the timeout is over, or no more receipts can come.
+  Task<Receipts> Await(std::span<const Keepers::Need> needs) const;
+  // The UNCONFIRMED error for a need that they do not meet.
+  std::string ErrorFor(const Keepers::Need& need, const Receipts& receipts) const;
+
+ private:
+  std::shared_ptr<ServedLog> log_;
+  std::shared_ptr<const Keepers> keepers_;
+  Tenure tenure_;
+  Position goal_;
+  bool entry_comes_ = false;
+  std::optional<Instant> deadline_;  // Once it is requested.
+};
+
+}  // namespace harbor::resp

@@ -1,0 +1,54 @@
+#include "mirror/loss/evidence_keeper.h"
+
+namespace harbor {
+namespace {
+
+constexpr Duration kMoment = 200ms;
+
+}  // namespace
+
+const PeerEvidence* EvidenceKeeper::Latest() const {
+  return IsStoring() ? &storing_->evidence : open_log_.EvidenceOf(peer_.name);
+}
+
+Task<> EvidenceKeeper::NoteAnswer(Filter filter, Position held) {
+  const PeerEvidence* stored = Latest();
+  const Position confirmed = stored != nullptr ? stored->once_confirmed.position : 0;
+  // An heir that knows nothing takes the peer to keep every key.
+  const bool has_new_filter =
+      stored != nullptr ? stored->filter != filter : filter != Filter{} || peer_.filter != Filter{};
+  if (has_new_filter || held < confirmed) co_await Store(filter, std::min(held, confirmed));
+  while (has_new_filter && IsStoring() && !open_log_.context.LacksNodes()) {
+    co_await WaitAMoment();
+  }
+}
+
+Task<> EvidenceKeeper::StoreWatermark() {
+  // An edit that cannot be committed would leave a torn stripe at the directory's end.
+  if (IsStoring() || open_log_.context.LacksNodes()) co_return;
+  const PeerEvidence* stored = Latest();
+  const Position confirmed = open_log_.LastConfirmedBy(peer_.name);
+  const Filter* filter = open_log_.FilterToldBy(peer_.name);
+  const bool stands = stored != nullptr && stored->era == open_log_.state().settings.era;
+  if (filter != nullptr && confirmed > (stands ? stored->once_confirmed.position : 0)) {
+    co_await Store(*filter, confirmed);
+  }
+}
+
+Task<> EvidenceKeeper::Store(Filter filter, Position confirmed) {
+  const DirectoryState& state = open_log_.state();
+  if (state.settings.level < FormatLevel::kSafeguards || !open_log_.context.writable()) co_return;
+  const PeerEvidence evidence{
+      peer_.id, state.settings.era, std::move(filter), {confirmed, state.history.IdAt(confirmed)}};
+  storing_ = {evidence,
+              open_log_.directory->Commit({.peer_evidence = std::pair(peer_.name, evidence)})};
+  co_await WaitAMoment();
+}
+
+Task<> EvidenceKeeper::WaitAMoment() {
+  for (const Instant give_up = Now() + kMoment; IsStoring() && Now() < give_up;) {
+    co_await open_log_.directory->changed().Wait(give_up);
+  }
+}
+
+}  // namespace harbor

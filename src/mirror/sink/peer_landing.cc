@@ -1,0 +1,49 @@
+#include "mirror/sink/peer_landing.h"
+
+#include <algorithm>
+
+#include "log/commit/record_limits.h"
+#include "mirror/link/bundler.h"
+#include "mirror/wire/admission.h"
+
+namespace harbor {
+namespace {
+
+static_assert(kMaxLandingBytes <= kMaxPieceBytes);
+
+NewPiece CheckedPieceOf(LandingBatch batch) {
+  if (batch.term == TermId{} || batch.chunk.bytes.size() > kMaxLandingBytes ||
+      IsLarge(batch.chunk)) {
+    Fail(Fault::kInvalid, "this batch is not for a lander");
+  }
+  // The owner could never get past a piece that it cannot read.
+  const RunPtr run = CheckedRunOf(batch.chunk);
+  const auto raw_bytes = static_cast<uint32_t>(run->entries.size());
+  return {{batch.log, batch.grant, raw_bytes, std::move(batch.chunk)},
+          batch.term,
+          HasEffects(run->entries)};
+}
+
+}  // namespace
+
+Task<Landed> LandFromPeer(Lander& lander, Land message) {
+  const Instant arrived_at = Now();
+  std::vector<Future<>> receipts;
+  for (LandingBatch& batch : BatchesIn(message)) {
+    receipts.push_back(lander.Take(CheckedPieceOf(std::move(batch)), message.round));
+  }
+  if (!std::ranges::all_of(receipts, &Future<>::ready)) {
+    lander.NoteLag(1ms * std::clamp<int64_t>(message.lag_ms, 0, 1 << 30));
+  }
+  Landed landed;
+  for (size_t i = 0; i < receipts.size(); ++i) {
+    const Result<> outcome = co_await receipts[i].Outcome();
+    if (outcome.ok()) continue;
+    const Error error = outcome.Is(Fault::kNoSpace) ? DisksAreFull() : outcome.error();
+    landed.refused[i] = {error.fault(), error.what()};
+  }
+  landed.held_us = static_cast<uint32_t>(std::min<Duration>(Now() - arrived_at, 1min) / 1us);
+  co_return landed;
+}
+
+}  // namespace harbor

@@ -1,0 +1,90 @@
+#pragma once
+
+#include "log/owner/open_log.h"
+#include "mirror/source/backlog_reader.h"
+#include "mirror/source/batches_in_flight.h"
+#include "mirror/source/lag_meter.h"
+#include "mirror/source/window.h"
+#include "mirror/wire/clock_comparison.h"
+#include "mirror/wire/options.h"
+
+namespace harbor {
+
+constexpr Duration kLeastPatience = 2s;
+
+// Cuts a log's entries into batches for one peer, paces them, and collects their receipts.
+class BatchSender {
+ public:
+  // What the shipper has agreed with the sink.
+  struct Terms {
+    Location& sink;  // Updated when the log moves at the peer.
+    Route route;
+    Filter filter;
+    Position next = 0;
+    Position held_when_asked = 0;
+    FormatLevel sink_level{};
+  };
+
+  // `confirmed` is told each position through which the peer holds the log.
+  BatchSender(OpenLog& open_log, const Peer& peer, PeerLink& link, const MirrorOptions& options,
+              std::function<void(Position)> confirmed);
+
+  // Probes compare clocks too. So the first batch tells the log's time, and a pause hides no gap.
+  ClockComparison& clocks() { return clocks_; }
+  // Returns when the sink should be asked again, and throws on trouble.
+  Task<> Run(Terms terms);
+
+  bool running() const { return in_flight_.has_value(); }
+  uint64_t bytes_sent() const { return *bytes_sent_; }
+  Instant receipt_at() const { return receipt_at_; }
+  // For a receipt, or for the answer to a probe.
+  Duration patience() const;
+  // While `seeding`, batches in flight say nothing about the oldest entry that the peer may lack.
+  std::optional<int64_t> LagMs(bool seeding) const;
+
+ private:
+  Task<> Send();
+  Task<> GatherBatch(Instant last_sent);
+  bool WindowIsFull() const;
+  size_t FullBatchBytes() const;
+  Task<Chunk> NextChunk(Position term_end, size_t& raw_bytes);
+  int64_t LagForSink() const;
+  Task<> CollectReceipts();
+  Task<> UntilProbeIsNeeded();
+  Task<> CheckInWhileLanding();
+  Task<bool> CheckInAt(Address sink, Position due, Instant deadline = kNever);
+  Task<> FollowSink();
+  Task<> DrainDoor();
+  Duration StalledFor() const;
+
+  OpenLog& open_log_;
+  Cluster& cluster_;
+  const Peer& peer_;
+  PeerLink& link_;
+  const MirrorOptions& options_;
+  const std::function<void(Position)> confirmed_;
+
+  Landers landers_{link_, peer_};
+  Window window_;
+  LagMeter lag_{open_log_, peer_.name};
+  ClockComparison clocks_{open_log_};
+  const std::shared_ptr<uint64_t> bytes_sent_ = std::make_shared<uint64_t>();
+  Instant receipt_at_{};
+  Duration patience_ = kLeastPatience;  // Grows while the link is too slow to deliver a batch.
+  Duration pace_{};
+  Address heir_;
+
+  // While it runs.
+  std::optional<Terms> terms_;
+  std::optional<BacklogReader> reader_;
+  std::optional<BatchesInFlight> in_flight_;
+  Position confirmed_through_ = 0;
+  bool landed_ = false;         // Since the last check-in.
+  bool sink_is_quiet_ = false;  // The last check-in failed.
+  bool link_is_quick_ = false;  // By the last large batch.
+  bool changing_address_ = false;
+  Signal window_changed_;
+  Scope scope_;
+};
+
+}  // namespace harbor

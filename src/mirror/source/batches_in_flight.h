@@ -1,0 +1,91 @@
+#pragma once
+
+#include "log/directory/node_share.h"
+#include "mirror/source/landers.h"
+
+namespace harbor {
+
+// The batches of one conversation with a sink that no watermark covers yet. A small one goes to a
+// lander, to a second if that is late, and to the sink itself if neither will do.
+class BatchesInFlight {
+ public:
+  struct Sent {
+    Position last = 0;
+    WallMs first_time_ms = 0;
+    size_t raw_bytes = 0;
+    Instant at{};
+    std::optional<BatchReceipt> receipt;  // Empty if a lander confirmed it.
+    Duration on_link{};  // The round trip, less the time that the peer took to commit it.
+  };
+
+  // Every byte that crosses the link is added to `bytes_sent`.
+  BatchesInFlight(Network& network, PeerLink& link, const Location& sink, Landers& landers,
+                  const uint64_t& bytes_per_second, std::shared_ptr<uint64_t> bytes_sent,
+                  const NodeShare& node, uint32_t site_logs)
+      : network_(network),
+        link_(link),
+        sink_(sink),
+        landers_(landers),
+        bytes_per_second_(bytes_per_second),
+        bytes_sent_(std::move(bytes_sent)),
+        node_(node),
+        site_logs_(site_logs) {}
+
+  // The caller has paid the link for one copy. Any further one waits for its own turn.
+  void Send(Batch batch, size_t raw_bytes, Credit::Loan large_turn);
+  // Waits until the oldest is durable at the peer, as all before it are. Throws the sink's error.
+  Task<Sent> TakeOldest();
+
+  size_t size() const { return flying_.size(); }
+  size_t raw_bytes() const { return raw_bytes_; }
+  const Sent* oldest() const { return flying_.empty() ? nullptr : &flying_.front()->sent; }
+  // Whether the next batch is likely to go to a lander.
+  bool lands() const { return grant_ && Now() >= land_from_; }
+  // Whether the sink itself has a batch that it has not answered.
+  bool awaits_sink() const { return sink_calls_.size() > 0; }
+  // Once `sink` has changed: sends it what the former one has not answered. Throws kNotOwner if
+  // that includes a large batch.
+  void SendAgainToSink();
+
+ private:
+  struct Flying {
+    Sent sent;
+    Credit::Loan large_turn;
+    std::optional<Batch> batch;     // A large one is kept only until it is sent.
+    std::optional<GrantId> landed;  // Under which a lander has confirmed it.
+    size_t copies = 0;
+    bool landing = false;
+    bool at_sink = false;
+    std::optional<Error> failure;  // The sink's.
+  };
+  using FlyingPtr = std::shared_ptr<Flying>;
+
+  bool HasLanded(const Flying& flying) const { return grant_ && flying.landed == grant_.id; }
+  Duration TimeToCross() const;
+  Task<> LandOrSendOn(FlyingPtr flying, LogId stream);
+  Task<> PayForCopy(Flying& flying);
+  // Yields how long the lander held it.
+  Task<Duration> CallLander(FlyingPtr flying, GrantId grant, LogId stream);
+  void SendToSinkThrough(Position last);
+  Task<> CallSink(FlyingPtr flying);
+
+  Network& network_;
+  PeerLink& link_;
+  const Location& sink_;
+  Landers& landers_;
+  const uint64_t& bytes_per_second_;  // The peer's limit, or 0.
+  const std::shared_ptr<uint64_t> bytes_sent_;
+  const NodeShare& node_;
+  const uint32_t site_logs_;
+  std::deque<FlyingPtr> flying_;
+  size_t raw_bytes_ = 0;
+  Grant grant_;
+  Instant paid_until_{};  // When all that was sent would have gone at the rate that may land.
+  Instant land_from_{};
+  Signal answered_;
+  Mutex sink_order_;  // Keeps a first copy behind an earlier batch that waits for its turn.
+  Scope sink_calls_;
+  Scope scope_;
+};
+
+}  // namespace harbor

@@ -1,0 +1,74 @@
+#pragma once
+
+// How a node and its logs are doing.
+
+#include "cluster/members/records/settings.h"
+#include "log/directory/accepted_loss.h"
+#include "log/format/past_usage.h"
+#include "log/state/gaps.h"
+#include "mirror/wire/peer_status.h"
+#include "storage/repair/repairer.h"
+
+namespace harbor {
+
+struct LogStatus {
+  LogId id{};
+  Epoch epoch{};
+  bool open = false;  // If not, only `problem` and `awaited` are known.
+  bool writable = false;
+  std::string problem;  // What it is waiting for, or empty.
+  Role role{};          // As bound in its directory.
+  uint64_t settings_version = 0;
+  uint64_t era = 0;  // Of its last term.
+  Position first = 0;
+  Position last = 0;
+  Position applied = 0;
+  WallMs last_time_ms = 0;
+  bool seeding = false;  // This copy is not yet whole.
+  std::string source;    // The cluster that last shipped to it.
+  std::optional<int64_t> staleness_ms;
+  uint64_t log_bytes = 0;  // Retained, before coding.
+  std::map<std::string, PeerStatus> peers;
+  StripeHealth health;
+  uint64_t bytes_received = 0;  // From sources, by this owner.
+  std::vector<NodeId> awaited;  // The holders that its takeover has not heard from.
+  int64_t stalled_ms = 0;       // For how long it has been unable to commit, if that is long.
+  bool has_lost = false;        // It waits for committed data that no node has.
+  WallMs last_steady_ms = 0;    // The same moment as `last_time_ms`, in its writer's steady time.
+  bool unreadable = false;      // It is open, but its state is not.
+  AcceptedLoss remedy{};        // If it has lost data, the least that lets it go on.
+  Position last_break = 0;      // Of its steady time, since its oldest checkpoint. 0 for none.
+  std::optional<OpenGaps> open_gaps;  // Only on a primary.
+  int64_t backlog_ms = 0;             // See Applier::backlog.
+  RulerId ruler{};                    // Of its last entry.
+  Position ruler_since = 0;           // The first of the entries in a row that have that one.
+  PastUsage past;
+  Added<std::vector<Bytes>> prefixes;  // Of the keys that a filtered copy holds.
+
+  // Without history and pins. Repair counts the whole only now and then.
+  uint64_t DataBytes() const { return health.data_bytes - std::min(past.bytes, health.data_bytes); }
+  HARBOR_FIELDS(id, epoch, open, writable, problem, role, settings_version, era, first, last,
+                applied, last_time_ms, seeding, source, staleness_ms, log_bytes, peers, health,
+                bytes_received, awaited, stalled_ms, has_lost, last_steady_ms, unreadable, remedy,
+                last_break, open_gaps, ruler, ruler_since, backlog_ms, past, prefixes);
+};
+
+struct NodeStatus {
+  std::string name;
+  uint64_t disk_bytes = 0;
+  uint64_t free_bytes = 0;
+  RepairCounters repair;
+  std::vector<LogStatus> logs;
+  std::string disk_problem;        // Why its disk takes no writes, or empty.
+  std::vector<LogStatus> streams;  // The landing streams that it holds.
+  std::vector<LogStatus> branch_logs;
+  HARBOR_FIELDS(name, disk_bytes, free_bytes, repair, logs, disk_problem, streams, branch_logs);
+};
+
+struct GetNodeStatus {
+  static constexpr std::string_view kMethod = "node.status";
+  using Reply = NodeStatus;
+  HARBOR_FIELDS();
+};
+
+}  // namespace harbor
