@@ -41,14 +41,14 @@ void LogMirror::RestartShipper(const std::string& peer) {
 }
 
 void LogMirror::Forget(const std::string& peer) {
-  open_log_.SetWatermark(peer, std::nullopt);
+  open_log_.MoveWatermark(peer, WatermarkMove::Clear());
   RestartShipper(peer);
 }
 
 void LogMirror::NoteLossAt(ClusterId peer) {
   for (const Peer& entry : open_log_.state().settings.peers) {
     if (entry.id != peer) continue;
-    open_log_.WithdrawWatermark(entry.name);
+    open_log_.MoveWatermark(entry.name, WatermarkMove::Withdraw());
     RestartShipper(entry.name);
   }
 }
@@ -73,7 +73,7 @@ Task<> LogMirror::FollowPeers() {
       const Peer* peer = settings.FindPeer(shipper->first);
       const ClusterId was = shipper->second->peer().id;
       if (peer == nullptr || (was != ClusterId{} && was != peer->id)) {
-        open_log_.SetWatermark(shipper->first, std::nullopt);
+        open_log_.MoveWatermark(shipper->first, WatermarkMove::Clear());
         open_log_.peer_filters.erase(shipper->first);
       }
       shipper = shipper->second->IsOutdated() ? shippers_.erase(shipper) : std::next(shipper);

@@ -12,13 +12,14 @@ constexpr CallOptions kAppendCall{Priority::kCommit, 2s};
 constexpr Duration kFailedFor = 100ms;
 // Moving the tick splits the node's logs for once, so it ignores less.
 constexpr Duration kPhaseNoise = 100us;
-// A batch that just misses one commit, and then meets a slow sync, takes about this much longer.
-constexpr Duration kLeastMargin = 8ms;
-// When both streams are late, the disks most likely are. Every log's own commit would add to that.
-constexpr int kPatiencesBeforeOwnStripes = 4;
-constexpr int kPatiencesOfManyLogs = 12;
+// A batch that gives up goes to its log's own stripes.
+constexpr HedgeTimer::Rules kHedgeRules{
+    .first_round_trip = 10ms, .give_up_after = 4, .give_up_after_with_many_logs = 12};
 
 }  // namespace
+
+StreamSender::StreamSender(Cluster& cluster, Local local)
+    : cluster_(cluster), local_(std::move(local)), timer_(kHedgeRules) {}
 
 Task<> StreamSender::Run() {
   std::vector<Epoch> seen;
@@ -58,8 +59,8 @@ std::optional<LogId> StreamSender::Choose(std::span<const LogId> streams) {
   for (const LogId stream : streams) {
     const Record& record = *RecordOf(stream);
     const Duration silent = record.unanswered.empty() ? 0s : now - *record.unanswered.begin();
-    if (now < record.failed_until || silent >= LongPatience()) continue;
-    const std::tuple rank(silent >= Patience(),
+    if (now < record.failed_until || silent >= GiveUpAfter()) continue;
+    const std::tuple rank(silent >= timer_.HedgeAfter(),
                           std::ranges::find(wanted_, stream) - wanted_.begin(), stream);
     if (!best || rank < *best) best = rank;
   }
@@ -84,13 +85,14 @@ void StreamSender::SendOn(const std::shared_ptr<Parcel>& parcel) {
 Task<> StreamSender::Deliver(LogId stream) {
   co_await NextTurn();
   const Parcels parcels = std::exchange(next_messages_[stream], {});
+  HARBOR_CHECK(!parcels.empty());
   const std::shared_ptr<Record> record = RecordOf(stream);
   const Instant sent_at = Now();
   const auto unanswered = record->unanswered.insert(sent_at);
   Gather<Appended> call;
   call.Add(0, Call(stream, parcels));
 
-  auto answer = co_await call.Next(sent_at + Patience());
+  auto answer = co_await call.Next(sent_at + timer_.HedgeAfter());
   if (!answer) {
     // It may be this node that has stalled, with the answer in its socket.
     co_await NextTurn();
@@ -98,19 +100,22 @@ Task<> StreamSender::Deliver(LogId stream) {
   }
   if (!answer) {
     std::ranges::for_each(parcels, std::bind_front(&StreamSender::SendOn, this));
-    answer = co_await call.Next(sent_at + LongPatience());
+    answer = co_await call.Next(sent_at + GiveUpAfter());
   }
   for (uint32_t i = 0; i < parcels.size(); ++i) {
+    HARBOR_CHECK(parcels[i]->awaited > 0);
     --parcels[i]->awaited;
     if (answer && answer->result.ok() && !std::ranges::binary_search(answer->result->refused, i)) {
       parcels[i]->landed.Set(true);
     }
     SendOn(parcels[i]);
+    HARBOR_CHECK(parcels[i]->landed.ready() || parcels[i]->awaited > 0);
   }
   if (!answer) answer = co_await call.Next();
   record->unanswered.erase(unanswered);
   if (answer->result.ok()) {
-    NoteRoundTrip(Now() - sent_at);
+    NoteStage("stream_trip", Now() - sent_at);
+    timer_.NoteReceipt(Now() - sent_at);
   } else {
     record->failed_until = Now() + kFailedFor;
   }
@@ -129,22 +134,6 @@ Task<Appended> StreamSender::Call(LogId stream, const Parcels& parcels) {
   const NodeId lander = cluster_.view().OwnerOf(stream).node;
   if (lander == cluster_.self()) return local_(std::move(request));
   return cluster_.Call(lander, request, kAppendCall);
-}
-
-void StreamSender::NoteRoundTrip(Duration took) {
-  NoteStage("stream_trip", took);
-  // One stall says little about the next answer, but slower disks must be learned.
-  const Duration error = std::min(took, Patience() + kLeastMargin) - round_trip_;
-  round_trip_ += error / 8;
-  deviation_ += (std::chrono::abs(error) - deviation_) / 8;
-}
-
-Duration StreamSender::Patience() const {
-  return round_trip_ + std::max(4 * deviation_, kLeastMargin);
-}
-
-Duration StreamSender::LongPatience() const {
-  return (has_many_logs_ ? kPatiencesOfManyLogs : kPatiencesBeforeOwnStripes) * Patience();
 }
 
 }  // namespace harbor

@@ -4,6 +4,7 @@
 
 #include "log/commit/collection.h"
 #include "log/commit/commit_tick.h"
+#include "log/commit/hedging.h"
 
 namespace harbor {
 
@@ -14,7 +15,7 @@ class StreamSender {
   // For a stream that this node owns.
   using Local = std::function<Task<Appended>(AppendPieces)>;
 
-  StreamSender(Cluster& cluster, Local local) : cluster_(cluster), local_(std::move(local)) {}
+  StreamSender(Cluster& cluster, Local local);
 
   void SetHasManyLogs(bool many) { has_many_logs_ = many; }
 
@@ -54,17 +55,14 @@ class StreamSender {
   void SendOn(const std::shared_ptr<Parcel>& parcel);
   Task<> Deliver(LogId stream);
   Task<Appended> Call(LogId stream, const Parcels& parcels);
-  void NoteRoundTrip(Duration took);
-  Duration Patience() const;
-  Duration LongPatience() const;
+  Duration GiveUpAfter() const { return timer_.GiveUpAfter(has_many_logs_); }
 
   Cluster& cluster_;
   const Local local_;
   std::vector<LogId> wanted_;
   std::map<LogId, std::shared_ptr<Record>> records_;
   std::map<LogId, Parcels> next_messages_;
-  Duration round_trip_ = 10ms;  // Smoothed, as is the next.
-  Duration deviation_{};
+  HedgeTimer timer_;
   const std::shared_ptr<CommitTick::Load> load_ = std::make_shared<CommitTick::Load>();
   uint64_t raw_bytes_ = 0;
   bool has_many_logs_ = false;

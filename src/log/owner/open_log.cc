@@ -35,7 +35,7 @@ class OpenLog::Served final : public ServedLog {
   void Detach() {
     last_settings_ = open_log_->state().settings;
     last_position_ = open_log_->entries.last();
-    if (open_log_->WatermarksAreOfThisEra()) last_watermarks_ = open_log_->watermarks;
+    if (open_log_->WatermarksAreOfThisEra()) last_watermarks_ = open_log_->watermarks();
     for (const Peer& peer : last_settings_.peers) {
       if (const Filter* told = open_log_->FilterToldBy(peer.name)) last_filters_[peer.name] = *told;
     }
@@ -99,12 +99,12 @@ class OpenLog::Served final : public ServedLog {
 
   std::optional<Position> Watermark(std::string_view peer) const override {
     if (!closed() && !open_log_->WatermarksAreOfThisEra()) return std::nullopt;
-    return WatermarkOf(closed() ? last_watermarks_ : open_log_->watermarks, peer);
+    return (closed() ? last_watermarks_ : open_log_->watermarks()).Of(peer);
   }
 
   Position SeedReach(std::string_view peer) const override {
     if (closed() || !open_log_->WatermarksAreOfThisEra()) return 0;
-    return WatermarkOf(open_log_->seed_reaches_, peer).value_or(0);
+    return open_log_->watermarks().SeedReach(peer);
   }
 
   const Filter& FilterAt(const Peer& peer) const override {
@@ -207,7 +207,7 @@ OpenLog::OpenLog(LogContext& own_context, TakenOver taken, EngineFactory& engine
       applier(context, *directory, entries, engines),
       landed(context, *directory, entries, applier, proof, turn),
       executor(context, *directory, entries, applier, proof, turn),
-      trimmer(context, *directory, writer.get(), entries, applier, catalog, watermarks),
+      trimmer(context, *directory, writer.get(), entries, applier, catalog, watermarks_),
       scope(context.CloseOnError()),
       served_(std::make_shared<Served>(*this)) {
   if (context.writable()) scope.Spawn(BindSettings());
@@ -232,42 +232,35 @@ uint64_t OpenLog::era() const {
   return std::max(own, term != nullptr ? term->era : 0);
 }
 
-void OpenLog::SetWatermark(const std::string& peer, std::optional<Position> position) {
-  withdrawn_.erase(peer);
-  seed_reaches_.erase(peer);
-  if (position) {
+void OpenLog::MoveWatermark(const std::string& peer, WatermarkMove move) {
+  if (move.kind == WatermarkMove::Kind::kWithdraw) {
+    move.position = StoredWatermark(state(), entries.last(), peer);
+  }
+  if (!watermarks_.Move(peer, move)) return;
+  if (const std::optional<Position> position = watermarks_.Of(peer)) {
     // The log is trimmed up to it.
     HARBOR_CHECK(*position <= entries.last());
-    watermarks[peer] = *position;
     served_->NoteReceipt(peer);
     // A primary's entry reaches a peer only once it is committed.
     if (state().settings.TakesWrites() && !context.unsure.has_keys()) {
       context.unsure.NoteStored(*position);
     }
-  } else {
-    watermarks.erase(peer);
   }
   served_->watermark_moved().Notify();
 }
 
 void OpenLog::SetSeedReach(const std::string& peer, Position position) {
-  seed_reaches_[peer] = position;
+  HARBOR_CHECK(position <= entries.last());
+  watermarks_.SetSeedReach(peer, position);
   served_->watermark_moved().Notify();
 }
 
-void OpenLog::WithdrawWatermark(const std::string& peer) {
-  const Position confirmed = LastConfirmedBy(peer);
-  SetWatermark(peer, std::nullopt);
-  withdrawn_[peer] = confirmed;
-}
-
 Position OpenLog::LastConfirmedBy(std::string_view peer) const {
-  const Position stored = StoredWatermark(state(), entries.last(), peer);
-  return WatermarkOf(watermarks, peer).value_or(WatermarkOf(withdrawn_, peer).value_or(stored));
+  return watermarks_.LastConfirmedBy(peer).value_or(StoredWatermark(state(), entries.last(), peer));
 }
 
 Position OpenLog::MayHaveConfirmed(std::string_view peer) const {
-  return WatermarkOf(watermarks, peer) ? 0 : inherited_;
+  return watermarks_.Of(peer) ? 0 : inherited_;
 }
 
 void OpenLog::PutOffReadsUntil(Position position) { owed_ = std::max(owed_, position); }
@@ -295,13 +288,10 @@ const Filter* OpenLog::FilterToldBy(std::string_view peer) const {
   return evidence != nullptr ? &evidence->filter : nullptr;
 }
 
-bool OpenLog::WatermarksAreOfThisEra() const { return watermarks_era_ == state().settings.era; }
+bool OpenLog::WatermarksAreOfThisEra() const { return watermarks_.era() == state().settings.era; }
 
 void OpenLog::ForgetWatermarks() {
-  watermarks.clear();
-  withdrawn_.clear();
-  seed_reaches_.clear();
-  watermarks_era_ = state().settings.era;
+  watermarks_ = Watermarks(state().settings.era);
   served_->watermark_moved().Notify();
 }
 

@@ -15,6 +15,8 @@ Position StoredWatermark(const DirectoryState& state, Position last, std::string
 // A log that has been taken over, with all of its parts. Callers that may outlive it go through
 // Start(scope, ...), or through `served`.
 class OpenLog : public LogStore {
+  Watermarks watermarks_;  // Before the trimmer, which reads it.
+
  public:
   OpenLog(LogContext& own_context, TakenOver taken, EngineFactory& engines, Repairer& repairer);
   ~OpenLog();
@@ -23,11 +25,12 @@ class OpenLog : public LogStore {
   // The era of its last entry, or a later one in which it is the primary.
   uint64_t era() const;
 
-  void SetWatermark(const std::string& peer, std::optional<Position> position);
-  // As ServedLog's. It ends when the peer's watermark is next set or withdrawn.
+  const Watermarks& watermarks() const { return watermarks_; }
+  // The one place that moves a watermark. A position must be of an entry that is committed here,
+  // and that the peer holds on the same history.
+  void MoveWatermark(const std::string& peer, WatermarkMove move);
+  // As Watermarks'.
   void SetSeedReach(const std::string& peer, Position position);
-  // For a peer that may no longer have what it confirmed.
-  void WithdrawWatermark(const std::string& peer);
   // The peer's watermark, or one that was withdrawn or stored, which tells it how much it has lost.
   Position LastConfirmedBy(std::string_view peer) const;
   // The most that the peer can have confirmed to an earlier owner, until it answers this one.
@@ -62,7 +65,6 @@ class OpenLog : public LogStore {
 
   LogEntries entries;
   Mutex turn;  // Held by whoever is adding to the log, or changing who may.
-  Watermarks watermarks;
   Signal receipts_wanted;
   std::map<std::string, Filter, std::less<>> peer_filters;  // As told to this owner.
   Applier applier;
@@ -82,9 +84,6 @@ class OpenLog : public LogStore {
 
   const Position inherited_ = entries.last();
   Position owed_ = state().owed.value_or(0);
-  Watermarks withdrawn_;
-  Watermarks seed_reaches_;
-  uint64_t watermarks_era_ = 0;
   Reign yielded_to_;
   std::shared_ptr<Served> served_;
   Mutex::Guard quiesced_;

@@ -5,17 +5,9 @@
 #include "log/commit/applier.h"
 #include "log/owner/directory_catalog.h"
 #include "log/owner/history_keeper.h"
+#include "log/owner/watermarks.h"
 
 namespace harbor {
-
-// The positions that peers have reported to this owner, by name.
-using Watermarks = std::map<std::string, Position, std::less<>>;
-
-inline std::optional<Position> WatermarkOf(const Watermarks& watermarks, std::string_view peer) {
-  const auto found = watermarks.find(peer);
-  if (found == watermarks.end()) return std::nullopt;
-  return found->second;
-}
 
 // Takes checkpoints and trims the log, keeping one checkpoint at or below the lowest watermark and
 // all entries from there. A peer that has not answered holds everything. What is trimmed may go on

@@ -28,6 +28,7 @@ std::vector<LandingBatch> BatchesIn(const Land& message) {
 Future<Duration> Bundler::Send(const Callee& lander, Parcel parcel) {
   if (waiting_.empty()) scope_.Spawn(SendNextTurn());
   const size_t bytes = parcel.batch.chunk.bytes.size();
+  HARBOR_CHECK(0 < bytes && bytes <= kMaxLandingBytes);
   auto bundle = std::ranges::find_if(waiting_, [&](const Bundle& one) {
     return one.message.stream == parcel.stream && one.message.route.to == parcel.route.to &&
            one.lander.address == lander.address && one.bytes + bytes <= kMaxLandingBytes;
@@ -52,6 +53,10 @@ Task<> Bundler::SendNextTurn() {
 }
 
 Task<> Bundler::Deliver(Bundle bundle) {
+  HARBOR_CHECK(0 < bundle.bytes && bundle.bytes <= kMaxLandingBytes);
+  // A refusal names a batch by its place.
+  HARBOR_CHECK(bundle.receipts.size() == bundle.batches.size());
+  HARBOR_CHECK(bundle.bytes_sent.size() == bundle.batches.size());
   PutBatches(bundle.batches, bundle.message);
   const size_t sent = std::min(bundle.message.batches.size(), bundle.bytes);
   for (size_t i = 0; i < bundle.batches.size(); ++i) {

@@ -18,9 +18,12 @@ class Bundler {
     std::shared_ptr<uint64_t> bytes_sent;  // Gets the batch's share of the message.
   };
 
+  // Both must outlive it.
   Bundler(Network& network, const ShipRounds& rounds) : network_(network), rounds_(rounds) {}
 
-  // Sends once the loop has done all else that is due. Yields how long the lander held the batch.
+  // Sends once the loop has done all else that is due. Yields how long the lander held the batch,
+  // once it has committed it. After an error it may or may not have. The batch has from 1 to
+  // kMaxLandingBytes, and so has a message. Messages may overtake each other.
   Future<Duration> Send(const Callee& lander, Parcel parcel);
   Instant last_sent_at() const { return last_sent_at_; }
 

@@ -219,7 +219,7 @@ Task<> OfferToSource(OpenLog& open_log, PeerLinks& links, Position last) {
 void NoteAgreeing(const OpenLog& open_log, Position inherited, std::set<ClusterId>& agreeing) {
   const DirectoryState& state = open_log.state();
   for (const Peer& peer : state.settings.peers) {
-    const Position confirmed = WatermarkOf(open_log.watermarks, peer.name).value_or(0);
+    const Position confirmed = open_log.watermarks().Of(peer.name).value_or(0);
     const Term* term = confirmed > inherited ? state.history.At(confirmed) : nullptr;
     if (term != nullptr && term->tags.empty() && peer.id != ClusterId{}) agreeing.insert(peer.id);
   }

@@ -49,6 +49,8 @@ BatchSender::BatchSender(OpenLog& open_log, const Peer& peer, PeerLink& link,
       window_(options.window_bytes) {}
 
 Task<> BatchSender::Run(Terms terms) {
+  HARBOR_CHECK(!running());
+  HARBOR_CHECK(0 < terms.next && terms.next <= open_log_.entries.last() + 1);
   terms_.emplace(std::move(terms));
   in_flight_.emplace(cluster_.network(), link_, terms_->sink, landers_, peer_.bytes_per_second,
                      bytes_sent_, *open_log_.context.node, cluster_.settings().logs);
@@ -163,7 +165,12 @@ Task<> BatchSender::Send() {
     }
     size_t raw_bytes = 0;
     last_sent = Now();
-    batch.chunk = co_await NextChunk(history.EndOfTerm(terms_->next, last()), raw_bytes);
+    const Position first = terms_->next;
+    const Position term_end = history.EndOfTerm(first, last());
+    batch.chunk = co_await NextChunk(term_end, raw_bytes);
+    // No gap, one term, and nothing that is not committed.
+    HARBOR_CHECK(batch.chunk.first == first && batch.chunk.last <= term_end);
+    HARBOR_CHECK(term_end <= log.last());
     batch.level = open_log_.state().settings.level;
     // The sink would refuse it, but a lander would not.
     if (batch.level > terms_->sink_level) co_return;
@@ -183,6 +190,7 @@ Task<> BatchSender::Send() {
 Task<> BatchSender::CollectReceipts() {
   while (true) {
     const BatchesInFlight::Sent sent = co_await in_flight_->TakeOldest();
+    HARBOR_CHECK(sent.last < terms_->next && sent.last <= open_log_.entries.last());
     const BatchReceipt receipt = sent.receipt.value_or(BatchReceipt{});
     const bool same_history = sent.receipt && receipt.last <= open_log_.entries.last() &&
                               open_log_.state().history.Has(receipt.last, receipt.last_term);
@@ -303,7 +311,7 @@ Task<> BatchSender::DrainDoor() {
 }
 
 int64_t BatchSender::LagForSink() const {
-  return LagMs(/*seeding=*/!WatermarkOf(open_log_.watermarks, peer_.name)).value_or(0);
+  return LagMs(/*seeding=*/!open_log_.watermarks().Of(peer_.name)).value_or(0);
 }
 
 std::optional<int64_t> BatchSender::LagMs(bool seeding) const {

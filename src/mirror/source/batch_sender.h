@@ -25,13 +25,16 @@ class BatchSender {
     FormatLevel sink_level{};
   };
 
-  // `confirmed` is told each position through which the peer holds the log.
+  // `confirmed` is told each position through which the peer holds the log, only during Run.
+  // All that is passed by reference must outlive it.
   BatchSender(OpenLog& open_log, const Peer& peer, PeerLink& link, const MirrorOptions& options,
               std::function<void(Position)> confirmed);
 
   // Probes compare clocks too. So the first batch tells the log's time, and a pause hides no gap.
   ClockComparison& clocks() { return clocks_; }
-  // Returns when the sink should be asked again, and throws on trouble.
+  // Sends the log from `terms.next` on, in order, and only what is committed. Returns when the sink
+  // should be asked again, and throws on trouble. Either way it drops what is in flight, which the
+  // peer may or may not take. One runs at a time.
   Task<> Run(Terms terms);
 
   bool running() const { return in_flight_.has_value(); }

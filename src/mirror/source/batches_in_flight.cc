@@ -14,10 +14,6 @@ constexpr Duration kLongestBurst = 250ms;
 constexpr Duration kStayWithSink = 500ms;
 // A lander that is no later than this keeps its senders. While any have left, two streams commit.
 constexpr Duration kHiccup = 10ms;
-// Two landers that are both this many times overdue are no better than the sink.
-constexpr int kGiveUpFactor = 4;
-// But if the peer's disks are late, a commit for each of many logs makes them far later.
-constexpr int kGiveUpFactorOfMany = 8;
 // Well below the conversation's patience.
 constexpr Duration kLongestCrossing = 1s;
 // For sending again if the sink moves. A larger batch is read from the log again.
@@ -33,15 +29,18 @@ Duration OnLink(Duration round_trip, Duration held) {
 
 void BatchesInFlight::Send(Batch batch, size_t raw_bytes, Credit::Loan large_turn) {
   const Position last = batch.chunk.last;
+  HARBOR_CHECK(sent_through_ < batch.chunk.first && batch.chunk.first <= last);
+  sent_through_ = last;
   const size_t bytes = batch.chunk.bytes.size();
   paid_until_ =
       std::clamp(paid_until_, Now(), Now() + kLongestBurst) +
       Duration(bytes * 1'000'000 / std::max(kMostLandedPerSecond, kLandedBySmallSite / site_logs_));
-  if (bytes > kMaxLandingBytes || raw_bytes > kMiB || paid_until_ > Now() + kLongestBurst) {
+  const bool is_large = bytes > kMaxLandingBytes || raw_bytes > kMostKeptBytes;
+  if (is_large || paid_until_ > Now() + kLongestBurst) {
     land_from_ = Now() + kStayWithSink;
   }
   std::optional<LogId> stream;
-  if (grant_ && batch.term.id == grant_.term && Now() >= land_from_) {
+  if (!is_large && lands() && batch.term.id == grant_.term) {
     landers_.Prepare(grant_.streams);
     stream = landers_.Choose(grant_.streams);
   }
@@ -85,6 +84,7 @@ Duration BatchesInFlight::TimeToCross() const {
 }
 
 Task<> BatchesInFlight::LandOrSendOn(FlyingPtr flying, LogId stream) {
+  HARBOR_CHECK(grant_ && flying->batch->term.id == grant_.term);
   const Grant grant = grant_;
   std::vector<std::pair<LogId, Instant>> asked;
   Gather<Duration> answers;
@@ -98,11 +98,11 @@ Task<> BatchesInFlight::LandOrSendOn(FlyingPtr flying, LogId stream) {
   flying->landing = true;
   ask(stream);
   const Instant crossed_at = Now() + TimeToCross();
-  // Each log has its own patience, but a bundle's hedges should share a message too.
-  Instant hedge_at = std::chrono::ceil<std::chrono::milliseconds>(crossed_at + landers_.Patience());
-  const int factor = node_.HasManyLogs() ? kGiveUpFactorOfMany : kGiveUpFactor;
+  const HedgeTimer& timer = landers_.timer();
+  // Each log has its own timer, but a bundle's hedges should share a message too.
+  Instant hedge_at = std::chrono::ceil<std::chrono::milliseconds>(crossed_at + timer.HedgeAfter());
   Instant avoid_at = hedge_at + kHiccup;
-  Instant give_up_at = crossed_at + factor * landers_.Patience();
+  Instant give_up_at = crossed_at + timer.GiveUpAfter(node_.HasManyLogs());
   while (answers.pending() > 0 && !flying->landed) {
     auto answer = co_await answers.Next(std::min({hedge_at, avoid_at, give_up_at}));
     if (answer && answer->result.ok()) {
@@ -152,6 +152,7 @@ void BatchesInFlight::SendAgainToSink() {
 }
 
 Task<> BatchesInFlight::CallSink(FlyingPtr flying) {
+  HARBOR_CHECK(flying->at_sink && flying->batch && !flying->sent.receipt);
   Mutex::Guard turn = co_await sink_order_.Lock();
   co_await PayForCopy(*flying);
   Chunk& chunk = flying->batch->chunk;
@@ -182,7 +183,11 @@ Task<BatchesInFlight::Sent> BatchesInFlight::TakeOldest() {
   const Sent sent = flying_.front()->sent;
   flying_.front()->large_turn.reset();
   flying_.pop_front();
+  HARBOR_CHECK(taken_through_ < sent.last && sent.last <= sent_through_);
+  taken_through_ = sent.last;
+  HARBOR_CHECK(sent.raw_bytes <= raw_bytes_);
   raw_bytes_ -= sent.raw_bytes;
+  HARBOR_CHECK(!flying_.empty() || (raw_bytes_ == 0 && taken_through_ == sent_through_));
   if (sent.receipt && std::exchange(grant_, sent.receipt->grant) != sent.receipt->grant) {
     landers_.Prepare(grant_.streams);
     if (!flying_.empty()) SendToSinkThrough(flying_.back()->sent.last);

@@ -18,7 +18,8 @@ class BatchesInFlight {
     Duration on_link{};  // The round trip, less the time that the peer took to commit it.
   };
 
-  // Every byte that crosses the link is added to `bytes_sent`.
+  // Every byte that crosses the link is added to `bytes_sent`. All that is passed by reference
+  // must outlive it, and `sink` and `bytes_per_second` are read anew at each use.
   BatchesInFlight(Network& network, PeerLink& link, const Location& sink, Landers& landers,
                   const uint64_t& bytes_per_second, std::shared_ptr<uint64_t> bytes_sent,
                   const NodeShare& node, uint32_t site_logs)
@@ -31,9 +32,11 @@ class BatchesInFlight {
         node_(node),
         site_logs_(site_logs) {}
 
+  // The batch begins after the last one's end. There may be a gap, if the sink has those entries.
   // The caller has paid the link for one copy. Any further one waits for its own turn.
   void Send(Batch batch, size_t raw_bytes, Credit::Loan large_turn);
   // Waits until the oldest is durable at the peer, as all before it are. Throws the sink's error.
+  // One caller at a time.
   Task<Sent> TakeOldest();
 
   size_t size() const { return flying_.size(); }
@@ -62,6 +65,7 @@ class BatchesInFlight {
 
   bool HasLanded(const Flying& flying) const { return grant_ && flying.landed == grant_.id; }
   Duration TimeToCross() const;
+  // Ends once the batch has landed, or is on its way to the sink.
   Task<> LandOrSendOn(FlyingPtr flying, LogId stream);
   Task<> PayForCopy(Flying& flying);
   // Yields how long the lander held it.
@@ -79,6 +83,8 @@ class BatchesInFlight {
   const uint32_t site_logs_;
   std::deque<FlyingPtr> flying_;
   size_t raw_bytes_ = 0;
+  Position sent_through_ = 0;
+  Position taken_through_ = 0;
   Grant grant_;
   Instant paid_until_{};  // When all that was sent would have gone at the rate that may land.
   Instant land_from_{};

@@ -20,7 +20,7 @@ LagMeter::LagMeter(OpenLog& open_log, std::string peer)
 
 Position LagMeter::Oldest() const {
   const Position first = open_log_.entries.first();
-  if (const auto known = WatermarkOf(open_log_.watermarks, peer_)) {
+  if (const auto known = open_log_.watermarks().Of(peer_)) {
     return std::max(*known + 1, first);
   }
   const DirectoryState& state = open_log_.state();
@@ -38,7 +38,7 @@ void LagMeter::Note(Position position, WallMs not_before_ms) const {
 }
 
 std::optional<int64_t> LagMeter::LagMs(WallMs not_before_ms) const {
-  const bool answered = WatermarkOf(open_log_.watermarks, peer_).has_value();
+  const bool answered = open_log_.watermarks().Of(peer_).has_value();
   if (!answered && Now() - started_at_ < kFirstAnswerWait) return {};
   const Position oldest = Oldest();
   if (oldest > open_log_.entries.last()) return 0;

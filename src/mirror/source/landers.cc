@@ -7,14 +7,17 @@ namespace {
 
 constexpr Duration kLateFor = 1s;
 constexpr Duration kFailedFor = 250ms;
-constexpr Duration kFirstPatience = 250ms;
-// A commit that just misses the one before it takes about this much longer.
-constexpr Duration kLeastMargin = 8ms;
+// Two landers that are both so far overdue are no better than the sink.
+constexpr HedgeTimer::Rules kHedgeRules{
+    .first_delay = 250ms, .give_up_after = 4, .give_up_after_with_many_logs = 8};
 // Enough for all that is in flight when a lander falls silent.
 constexpr double kHedgesAtOnce = 24;
 constexpr double kHedgesPerReceipt = 0.05;
 
 }  // namespace
+
+Landers::Landers(PeerLink& link, const Peer& peer)
+    : link_(link), peer_(peer), timer_(kHedgeRules), budget_(kHedgesAtOnce, kHedgesPerReceipt) {}
 
 void Landers::Prepare(std::span<const LogId> streams) {
   for (const LogId stream : streams) {
@@ -39,12 +42,8 @@ std::optional<LogId> Landers::Choose(std::span<const LogId> streams, std::option
 }
 
 void Landers::NoteReceipt(Duration round_trip) {
-  // One stall says little about the next receipt, but a longer link must be learned.
-  if (round_trip_) round_trip = std::min(round_trip, Patience() + kLeastMargin);
-  const Duration error = round_trip - round_trip_.value_or(round_trip);
-  round_trip_ = round_trip_.value_or(round_trip) + error / 8;
-  deviation_ += (std::chrono::abs(error) - deviation_) / 8;
-  hedges_ = std::max(hedges_ - kHedgesPerReceipt, 0.0);
+  timer_.NoteReceipt(round_trip);
+  budget_.NoteReceipt();
 }
 
 void Landers::NoteLate(LogId stream) {
@@ -58,16 +57,6 @@ void Landers::NoteLate(LogId stream) {
 void Landers::NoteFailure(LogId stream) {
   OfPresentLander(stream).failed_until = Now() + kFailedFor;
   link_.SeekLander(peer_, stream);
-}
-
-Duration Landers::Patience() const {
-  return round_trip_ ? *round_trip_ + std::max(4 * deviation_, kLeastMargin) : kFirstPatience;
-}
-
-bool Landers::SpendHedge() {
-  if (hedges_ + 1 > kHedgesAtOnce) return false;
-  ++hedges_;
-  return true;
 }
 
 Landers::Known& Landers::OfPresentLander(LogId stream) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "log/commit/hedging.h"
 #include "mirror/link/peer_link.h"
 
 namespace harbor {
@@ -8,7 +9,8 @@ namespace harbor {
 // take.
 class Landers {
  public:
-  Landers(PeerLink& link, const Peer& peer) : link_(link), peer_(peer) {}
+  // Both must outlive it.
+  Landers(PeerLink& link, const Peer& peer);
 
   // Starts finding and connecting to those of these streams that it does not know.
   void Prepare(std::span<const LogId> streams);
@@ -20,11 +22,9 @@ class Landers {
   void NoteLate(LogId stream);
   void NoteFailure(LogId stream);
 
-  // A batch with no receipt after this long is late.
-  Duration Patience() const;
-  // Whether a late batch may be sent to the other lander. Few may, since if all are late the cause
-  // is the link, and more bytes would make it worse.
-  bool SpendHedge();
+  const HedgeTimer& timer() const { return timer_; }
+  // Whether a late batch may be sent to the other lander.
+  bool SpendHedge() { return budget_.Spend(); }
 
  private:
   struct Known {
@@ -37,9 +37,8 @@ class Landers {
   PeerLink& link_;
   const Peer& peer_;
   std::map<LogId, Known> known_;
-  std::optional<Duration> round_trip_;  // Smoothed, as is the next.
-  Duration deviation_{};
-  double hedges_ = 0;  // Spent, and not yet earned back.
+  HedgeTimer timer_;
+  HedgeBudget budget_;
 };
 
 }  // namespace harbor

@@ -63,15 +63,15 @@ void CheckWhole(const OpenLog& open_log, Position position) {
   }
 }
 
-bool CanFinishSeed(const OpenLog& open_log, const SinkState& sink) {
+SeedFit FitOfSeed(const OpenLog& open_log, const SinkState& sink) {
   const Seed& seed = sink.seed;
-  if (!seed.copying && sink.last >= seed.ready_at) return true;
+  if (!seed.copying && sink.last >= seed.ready_at) return SeedFit::kFits;
   const Settings& own = open_log.state().settings;
   if (open_log.entries.last() < seed.ready_at) {
-    if (!own.TakesEntries()) return false;
-    Fail(Fault::kUnavailable, "the peer's seed is newer than this copy");
+    return own.TakesEntries() ? SeedFit::kNotYet : SeedFit::kNever;
   }
-  return seed.EndsIn(open_log.state().history.IdAt(seed.ready_at), own.id, open_log.era());
+  const TermId term = open_log.state().history.IdAt(seed.ready_at);
+  return seed.EndsIn(term, own.id, open_log.era()) ? SeedFit::kFits : SeedFit::kNever;
 }
 
 Task<Seeder> Seeder::For(OpenLog& open_log, Route route, SinkState sink, Filter filter) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "log/owner/open_log.h"
-#include "mirror/wire/messages.h"
+#include "mirror/source/ship_decision.h"
 
 namespace harbor {
 
@@ -9,15 +9,13 @@ namespace harbor {
 // seed begins.
 void CheckWhole(const OpenLog& open_log, Position position);
 
-// False if the sink's unfinished seed has rows from entries that this log lacks. Throws
-// kUnavailable while a standby may yet receive those.
-bool CanFinishSeed(const OpenLog& open_log, const SinkState& sink);
+SeedFit FitOfSeed(const OpenLog& open_log, const SinkState& sink);
 
 // Reads a log's rows piece by piece for a sink that starts after the first entry. Each piece is
 // from a fresh snapshot, so nothing is pinned, and either side can resume after a handoff.
 class Seeder {
  public:
-  // Starts a seed for an empty sink, or goes on with the one that it is in, if CanFinishSeed.
+  // Starts a seed for an empty sink, or goes on with the one that it is in, if that fits.
   // Throws kRefused. This and NextPiece throw kUnavailable unless the log is whole.
   static Task<Seeder> For(OpenLog& open_log, Route route, SinkState sink, Filter filter);
 

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "cluster/members/records/levels.h"
 #include "core/runtime/ticks.h"
 #include "mirror/sites/awaited_word.h"
 #include "mirror/sites/following.h"
@@ -34,7 +33,7 @@ Shipper::Shipper(OpenLog& open_log, Peer peer, PeerLink& link, const MirrorOptio
       link_(link),
       options_(options),
       early_(link.TakeEarlyProbe(open_log.id())),
-      sender_(open_log, peer_, link, options, std::bind_front(&Shipper::Advance, this)),
+      sender_(open_log, peer_, link, options, std::bind_front(&Shipper::OnReceipt, this)),
       scope_(open_log.context.CloseOnError()) {
   scope_.Spawn(Run());
 }
@@ -54,14 +53,10 @@ Task<> Shipper::Run() {
   sink_ = link_.door();
   while (true) {
     const Instant began = Now();
-    ended_by_ = Obstacle::kOther;
+    progress_.OnProbe();
     const Result<> ended = co_await Try(Converse(locate));
-    awaits_room_ = ended.Is(Fault::kNoSpace);
-    // What answers has lost data, or is not what gave the watermark.
-    if (ended.Is(Fault::kCorrupt) || ended_by_ == Obstacle::kFork ||
-        ended_by_ == Obstacle::kStranger) {
-      open_log_.WithdrawWatermark(peer_.name);
-    }
+    HARBOR_CHECK(!sender_.running());
+    MoveWatermark(progress_.OnEnd(ended));
     if (sink_ && IsDoor(*sink_)) {
       sink_.reset();
       continue;
@@ -70,10 +65,10 @@ Task<> Shipper::Run() {
       co_await AwaitNextProbe();
       continue;
     }
-    if (progress_at() > began) pause = {};
-    const bool has_lasted = Now() - std::max(began, progress_at()) >= kLeastPatience;
+    if (moved_at() > began) pause = {};
+    const bool has_lasted = Now() - std::max(began, moved_at()) >= kLeastPatience;
     if (pause >= 200ms || has_lasted) {
-      NoteProblem({ended.error().what(), ended_by_});
+      NoteProblem(ended.error());
       std::ignore = co_await Try(evidence_.StoreWatermark());
     }
     // If it can be, the pause is spent at the peer, which cuts it short when the log moves there.
@@ -98,32 +93,33 @@ Task<> Shipper::Run() {
 Task<> Shipper::AwaitNextProbe() {
   const Instant rare = NextTick(kRareProbeInterval);
   co_await Sleep(kProbeInterval);
-  while (Now() < rare && !sink_takes_entries_ && open_log_.context.node->HasManyLogs() &&
+  while (Now() < rare && !progress_.sink_takes_entries() && open_log_.context.node->HasManyLogs() &&
          open_log_.state().settings.TakesEntries()) {
     co_await open_log_.directory->changed().Wait(rare);
   }
 }
 
 // Each try at a site that is gone names another node, so a new text alone is no news.
-void Shipper::NoteProblem(Problem problem) {
-  problem_ = std::move(problem);
-  const bool is_news = progress_at() > logged_at_ || problem_.obstacle != logged_obstacle_;
+void Shipper::NoteProblem(const Error& error) {
+  progress_.ShowError(error);
+  const ShipProblem& problem = progress_.problem();
+  const bool is_news = moved_at() > logged_at_ || problem.obstacle != logged_obstacle_;
   if (!is_news && Now() < logged_at_ + kLogInterval) return;
   logged_at_ = Now();
-  logged_obstacle_ = problem_.obstacle;
-  spdlog::info("log {} to {}: {}", Raw(open_log_.id()), peer_.name, problem_.text);
+  logged_obstacle_ = problem.obstacle;
+  spdlog::info("log {} to {}: {}", Raw(open_log_.id()), peer_.name, problem.text);
 }
 
 Task<> Shipper::Converse(Locate locate) {
   CheckWhole(open_log_, open_log_.entries.last());
-  if (!sink_) sink_ = co_await link_.Find(peer_, locate);
-  if (sink_->epoch == Epoch{} && !IsDoor(*sink_)) co_await NamePredecessor(open_log_, *sink_);
-  if (sink_->owner.empty()) Fail(Fault::kUnavailable, "the log has no owner at the peer");
-  route_ = {open_log_.id(), cluster_.settings().id, sink_->id, IsDoor(*sink_)};
+  co_await FindSink(locate);
   const Position held = open_log_.entries.last();
   const bool was_outranked = open_log_.IsOutranked();
   const Instant asked_at = early_ ? early_->asked_at : Now();
-  const SinkState sink = co_await FirstAnswer(held);
+  std::optional<SinkState> heard = co_await EarlyAnswer(held);
+  const bool is_early = heard.has_value();
+  if (!is_early) heard = co_await Ask(held, {});
+  const SinkState& sink = *heard;
   co_await YieldIfOutranked(open_log_, peer_.name, sink);
   if (sink.reign.IsForeignTo(ReignOf(open_log_))) co_await NamePredecessor(open_log_, *sink_);
   if (!sink.damage.empty()) throw DamageAtPeer(sink.damage);
@@ -133,54 +129,39 @@ Task<> Shipper::Converse(Locate locate) {
   const Position shared = SharedPosition(sink, held);
   if (!IsKnownPeer()) co_return co_await RecordPeer();
   if (sink.time && sink.takes_entries) sender_.clocks().HearSink(peer_.name, *sink.time, asked_at);
-  const bool needs_seed = shared + 1 < FirstShippable(sink) || (sink.wants_rows && held > 0);
-  seeding_ = sink.seed.copying || (sink.last == 0 && needs_seed) || shared < sink.seed.ready_at;
-  ready_at_ = sink.seed.ready_at;
-  // The answer is linearizable, so if it is lower than before, the peer really has less.
-  const bool is_rival = open_log_.state().settings.TakesWrites() && !sink.takes_entries;
-  const bool claims = !seeding_ && !sink.may_go_back && !is_rival;
-  open_log_.peer_filters[peer_.name] = sink.last == 0 ? peer_.filter : sink.filter;
-  open_log_.SetWatermark(peer_.name,
-                         claims && shared >= shown_from_ ? std::optional(shared) : std::nullopt);
-  asked_while_outranked_ = was_outranked;
-  sink_takes_entries_ = sink.takes_entries;
-  co_await evidence_.NoteAnswer(open_log_.peer_filters[peer_.name], claims ? shared : 0);
-  problem_ = {peer_.paused ? "shipping is paused" : ""};
-  if (peer_.paused) co_return;
-  if (!sink.takes_entries) {
-    if (shared < held) problem_ = {"the peer is not a standby"};
-    co_return;
-  }
-  if (const FormatLevel level = open_log_.state().settings.level; sink.level < level) {
-    problem_ = {DescribeLowerLevel(peer_.name, sink.level, level), Obstacle::kLowerLevel};
-    co_return;
-  }
-  if ((needs_seed && sink.last > 0) || !CanFinishSeed(open_log_, sink)) {
-    Refuse(Obstacle::kNeedsSeed,
-           "the peer cannot follow on from what it holds, and needs a new seed");
-  }
-  open_log_.peer_filters[peer_.name] = filter_ = ChooseFilter(sink);
-  if (!co_await GetFollowed(sink)) co_return;
-  if (sink.lacks_room) throw DisksAreFull();
-  if (sink.seed.copying || needs_seed) co_return co_await Seed(sink);
+  const PeerProgress::Answer answer{
+      .shared = shared,
+      .needs_seed = shared + 1 < FirstShippable(sink) || (sink.wants_rows && held > 0),
+      .source_takes_writes = open_log_.state().settings.TakesWrites(),
+      .shown_from = is_early ? held : 0};
+  co_await TakeAnswer(sink, answer, was_outranked);
 
-  co_await sender_.Run({*sink_, route_, filter_, shared + 1, held, sink.level});
+  const ShipDecision decision = co_await Decide(sink, answer, held);
+  if (decision.next == ShipState::kSeeding) {
+    co_await Seed(sink, *decision.filter);
+  } else if (decision.next == ShipState::kStreaming) {
+    co_await sender_.Run({*sink_, route_, *decision.filter, shared + 1, held, sink.level});
+  }
 }
 
-Task<SinkState> Shipper::FirstAnswer(Position last) {
-  shown_from_ = 0;
-  if (auto early = std::exchange(early_, std::nullopt); early && IsDoor(*sink_)) {
-    Result<SinkState> answer = co_await early->answer.Outcome();
-    // It was asked without the log's end, so it tells nothing of a sink that is ahead or apart.
-    if (answer.ok() && Now() < early->asked_at + kLeastPatience && early->peer == sink_->id &&
-        HoldsEndOf(*answer) && last - answer->last <= kMostBehindWhenEarly &&
-        !answer->wants_goal.value_or(false) && !IsNewGoal(goal_, answer->catch_up, answer->last)) {
-      // The former owner may have shown a higher watermark since.
-      shown_from_ = last;
-      co_return std::move(*answer);
-    }
+Task<> Shipper::FindSink(Locate locate) {
+  if (!sink_) sink_ = co_await link_.Find(peer_, locate);
+  if (sink_->epoch == Epoch{} && !IsDoor(*sink_)) co_await NamePredecessor(open_log_, *sink_);
+  if (sink_->owner.empty()) Fail(Fault::kUnavailable, "the log has no owner at the peer");
+  route_ = {open_log_.id(), cluster_.settings().id, sink_->id, IsDoor(*sink_)};
+}
+
+Task<std::optional<SinkState>> Shipper::EarlyAnswer(Position last) {
+  const std::optional<EarlyProbe> early = std::exchange(early_, std::nullopt);
+  if (!early || !IsDoor(*sink_)) co_return std::nullopt;
+  Result<SinkState> answer = co_await early->answer.Outcome();
+  // It was asked without the log's end, so it tells nothing of a sink that is ahead or apart.
+  if (answer.ok() && Now() < early->asked_at + kLeastPatience && early->peer == sink_->id &&
+      HoldsEndOf(*answer) && last - answer->last <= kMostBehindWhenEarly &&
+      !answer->wants_goal.value_or(false) && !IsNewGoal(goal_, answer->catch_up, answer->last)) {
+    co_return std::move(*answer);
   }
-  co_return co_await Ask(last, {});
+  co_return std::nullopt;
 }
 
 Task<SinkState> Shipper::Ask(Position last, Reign to_join) {
@@ -189,7 +170,7 @@ Task<SinkState> Shipper::Ask(Position last, Reign to_join) {
   probe.last_term = open_log_.state().history.IdAt(last);
   probe.to_join = to_join;
   if (const Word word = to_join.empty() ? Word{} : WordToSend(cluster_)) probe.news.awaited = *word;
-  probe.awaits_room = awaits_room_;
+  probe.awaits_room = progress_.awaits_room();
   if (goal_) probe.catch_up = CatchUpGoal{goal_->since, {last, probe.last_term}};
   if (auto time = sender_.clocks().ForSink()) probe.time = std::move(*time);
   Gather<SinkState> call;
@@ -221,23 +202,38 @@ Task<> Shipper::FailOnceSinkMoves() {
   Fail(Fault::kNotOwner, "the log has a new owner at the peer");
 }
 
-// Gives whether the sink's cluster follows this log's reign, after asking it to if it may.
-Task<bool> Shipper::GetFollowed(SinkState sink) {
+Task<> Shipper::TakeAnswer(const SinkState& sink, PeerProgress::Answer answer, bool was_outranked) {
+  const Filter& filter = sink.last == 0 ? peer_.filter : sink.filter;
+  // First, since those whom the watermark wakes ask which keys it speaks for.
+  open_log_.peer_filters[peer_.name] = filter;
+  MoveWatermark(progress_.OnAnswer(sink, answer));
+  asked_while_outranked_ = was_outranked;
+  co_await evidence_.NoteAnswer(filter, progress_.promised());
+}
+
+Task<ShipDecision> Shipper::Decide(const SinkState& sink, PeerProgress::Answer answer,
+                                   Position held) {
   const Reign reign = ReignOf(open_log_);
-  // An empty relay has nothing to offer yet.
-  if (reign.empty()) co_return false;
-  if (StandingOf(reign, sink.followed, sink.reign) == ReignStanding::kToBeJoined) {
-    sink = co_await Ask(open_log_.entries.last(), reign);
+  SourceFacts facts{.takes_entries = open_log_.state().settings.TakesEntries(),
+                    .level = open_log_.state().settings.level,
+                    .filter = open_log_.state().origin.filter,
+                    .sink_is_behind = answer.shared < held,
+                    .sink_needs_seed = answer.needs_seed,
+                    .seed_fit = FitOfSeed(open_log_, sink)};
+  if (!reign.empty()) facts.standing = StandingOf(reign, sink.followed, sink.reign);
+  while (true) {
+    const ShipDecision decision = DecideShipping(peer_, facts, sink);
+    progress_.Follow(decision);
+    if (decision.filter) open_log_.peer_filters[peer_.name] = *decision.filter;
+    if (decision.error) throw Error(*decision.error);
+    if (decision.next != ShipState::kProbing) co_return decision;
+
+    HARBOR_CHECK(!facts.asked_to_join);
+    const SinkState joined = co_await Ask(open_log_.entries.last(), reign);
+    facts.asked_to_join = true;
+    facts.standing = StandingOf(reign, joined.followed, joined.reign);
+    facts.takes_entries = open_log_.state().settings.TakesEntries();
   }
-  const ReignStanding standing = StandingOf(reign, sink.followed, sink.reign);
-  if (standing == ReignStanding::kFollowed) co_return true;
-  if (standing == ReignStanding::kForeign)
-    Refuse(Obstacle::kFork, std::string(RefusalFor(standing)));
-  // A relay that is catching up will have entries of the later reign soon.
-  if (!open_log_.state().settings.TakesEntries()) {
-    problem_ = {std::string(RefusalFor(standing))};
-  }
-  co_return false;
 }
 
 // False if no cluster has answered under the peer's name before. Refuses another than that one.
@@ -285,28 +281,14 @@ Position Shipper::FirstShippable(const SinkState& sink) const {
   return std::max(open_log_.entries.first(), widening->at + 1);
 }
 
-Filter Shipper::ChooseFilter(const SinkState& sink) {
-  const Filter& held = open_log_.state().origin.filter;
-  const Filter& offered = peer_.filter.Covers(held) ? held : peer_.filter;
-  const Filter& wanted = sink.last == 0 ? offered : sink.filter;
-  if (!held.Covers(wanted)) {
-    Refuse(Obstacle::kNeedsSeed,
-           "the peer's copy has keys that this one lacks, and needs a new seed");
-  }
-  if (!wanted.Covers(offered) || !offered.Covers(wanted)) {
-    problem_ = {"the peer's copy keeps its old filter, and needs a new seed to change it",
-                wanted.Covers(offered) ? Obstacle::kNeedsSeed : Obstacle::kTooNarrow};
-  }
-  return wanted;
-}
-
 void Shipper::Refuse(Obstacle obstacle, const std::string& why) {
-  ended_by_ = obstacle;
+  progress_.OnRefusal(obstacle);
   throw Error(Fault::kRefused, why);
 }
 
-Task<> Shipper::Seed(SinkState sink) {
-  Seeder seeder = co_await Seeder::For(open_log_, route_, std::move(sink), filter_);
+Task<> Shipper::Seed(SinkState sink, Filter filter) {
+  HARBOR_CHECK(progress_.seeding() && !open_log_.watermarks().Of(peer_.name));
+  Seeder seeder = co_await Seeder::For(open_log_, route_, std::move(sink), std::move(filter));
   SeedWindow window(std::min(options_.window_bytes / 2, kFullCommitBytes));
   while (!seeder.finished()) {
     // It is read while earlier ones cross the link.
@@ -338,29 +320,30 @@ Task<Empty> Shipper::NoteReach(Task<Empty> receipt, Position newest) {
   co_return {};
 }
 
-void Shipper::Advance(Position position) {
-  seeding_ = seeding_ && position < ready_at_;
-  const auto known = WatermarkOf(open_log_.watermarks, peer_.name);
-  if (!seeding_ && position >= shown_from_ && (!known || *known < position))
-    open_log_.SetWatermark(peer_.name, position);
+void Shipper::OnReceipt(Position position) { MoveWatermark(progress_.OnReceipt(position)); }
+
+void Shipper::MoveWatermark(std::optional<WatermarkMove> move) {
+  if (!move) return;
+  open_log_.MoveWatermark(peer_.name, *move);
+  HARBOR_CHECK(!progress_.seeding() || !open_log_.watermarks().Of(peer_.name));
 }
 
 Duration Shipper::active_lag() const {
   // Lag that a rate limit or a dead link causes is none that repair could relieve.
-  const bool flowing = streaming() && peer_.bytes_per_second == 0 && Now() - progress_at() < 2s;
-  return std::chrono::milliseconds(flowing ? sender_.LagMs(seeding_).value_or(0) : 0);
+  const bool flowing = streaming() && peer_.bytes_per_second == 0 && Now() - moved_at() < 2s;
+  return std::chrono::milliseconds(flowing ? sender_.LagMs(progress_.seeding()).value_or(0) : 0);
 }
 
 PeerStatus Shipper::status() const {
   // The promotion may have dropped what the peer confirmed before it.
   const bool has_ended = open_log_.IsOutranked() && !asked_while_outranked_;
-  const std::optional<Position> watermark = WatermarkOf(open_log_.watermarks, peer_.name);
+  const std::optional<Position> watermark = open_log_.watermarks().Of(peer_.name);
   return {.watermark = has_ended ? std::nullopt : watermark,
-          .lag_ms = sender_.LagMs(seeding_),
-          .seeding = seeding_,
+          .lag_ms = sender_.LagMs(progress_.seeding()),
+          .seeding = progress_.seeding(),
           .bytes_sent = seed_bytes_ + sender_.bytes_sent(),
-          .problem = problem_.text,
-          .obstacle = problem_.obstacle,
+          .problem = progress_.problem().text,
+          .obstacle = progress_.problem().obstacle,
           .catching_up = watermark.value_or(0) < end_at_start_};
 }
 

@@ -4,50 +4,55 @@
 #include "mirror/loss/evidence_keeper.h"
 #include "mirror/sites/catch_up.h"
 #include "mirror/source/batch_sender.h"
-#include "mirror/wire/peer_status.h"
+#include "mirror/source/peer_progress.h"
 
 namespace harbor {
 
 // Ships one log to one peer. It keeps no queue: after any trouble it asks the sink where to go on,
-// and reads the log from there.
+// and reads the log from there. Each conversation is a probe, a decision, and then a seed or a
+// stream of batches. This does the I/O, and PeerProgress keeps the state.
 class Shipper {
  public:
+  // Starts at once. The log, the link and the options must outlive it. No watermark moves after it
+  // is destroyed, whatever answers are on their way.
   Shipper(OpenLog& open_log, Peer peer, PeerLink& link, const MirrorOptions& options);
 
   const Peer& peer() const { return peer_; }
   // Whether the log's settings have changed the peer, or since when it is awaited.
   bool IsOutdated() const;
+  // As EvidenceKeeper's.
   Future<> StoreWatermark() { return Start(scope_, evidence_.StoreWatermark()); }
   PeerStatus status() const;
-  bool streaming() const { return sender_.running(); }
+  bool streaming() const { return progress_.state() == ShipState::kStreaming; }
   // The lag, while entries are flowing; otherwise 0.
   Duration active_lag() const;
 
  private:
-  struct Problem {
-    std::string text;
-    Obstacle obstacle = Obstacle::kOther;
-  };
-
   Task<> Run();
   Task<> AwaitNextProbe();
-  void NoteProblem(Problem problem);
+  void NoteProblem(const Error& error);
+  // Returns when the sink should be asked again, and throws on trouble.
   Task<> Converse(Locate locate);
-  Task<SinkState> FirstAnswer(Position last);
+  Task<> FindSink(Locate locate);
+  // The answer to a probe from before the takeover, if that will do for a log that ends at `last`.
+  Task<std::optional<SinkState>> EarlyAnswer(Position last);
   Task<SinkState> Ask(Position last, Reign to_join);
   Task<> FailOnceSinkMoves();
-  Task<bool> GetFollowed(SinkState sink);
+  // Moves the watermark by the sink's answer, and stores what an heir must know of it.
+  Task<> TakeAnswer(const SinkState& sink, PeerProgress::Answer answer, bool was_outranked);
+  // Gives any state but kProbing, and enters it. Throws the decision's error.
+  Task<ShipDecision> Decide(const SinkState& sink, PeerProgress::Answer answer, Position held);
   bool IsKnownPeer();
   Task<> RecordPeer();
   bool HoldsEndOf(const SinkState& sink) const;
   Position SharedPosition(const SinkState& sink, Position asked_last);
   Position FirstShippable(const SinkState& sink) const;
-  Filter ChooseFilter(const SinkState& sink);
   [[noreturn]] void Refuse(Obstacle obstacle, const std::string& why);
-  Task<> Seed(SinkState sink);
+  Task<> Seed(SinkState sink, Filter filter);
   Task<Empty> NoteReach(Task<Empty> receipt, Position newest);
-  void Advance(Position position);
-  Instant progress_at() const { return std::max(seeded_at_, sender_.receipt_at()); }
+  void OnReceipt(Position position);
+  void MoveWatermark(std::optional<WatermarkMove> move);
+  Instant moved_at() const { return std::max(seeded_at_, sender_.receipt_at()); }
 
   OpenLog& open_log_;
   Cluster& cluster_;
@@ -59,6 +64,7 @@ class Shipper {
   const Added<CatchUpGoal> goal_ = GoalFor(open_log_, peer_, end_at_start_);
   EvidenceKeeper evidence_{open_log_, peer_};
 
+  PeerProgress progress_;
   std::optional<EarlyProbe> early_;
   BatchSender sender_;
   uint64_t seed_bytes_ = 0;
@@ -67,17 +73,9 @@ class Shipper {
   // Of the present conversation with the sink.
   std::optional<Location> sink_;
   Route route_;
-  Filter filter_;
-  Position ready_at_ = 0;    // A seeded sink claims nothing before this.
-  Position shown_from_ = 0;  // No lower watermark is shown.
-  Obstacle ended_by_ = Obstacle::kOther;
 
-  bool sink_takes_entries_ = true;  // By its last answer.
-  Duration probe_patience_{};       // Grows while a live sink is too slow to answer one.
-  bool seeding_ = false;
+  Duration probe_patience_{};           // Grows while a live sink is too slow to answer one.
   bool asked_while_outranked_ = false;  // For the watermark.
-  bool awaits_room_ = false;            // The last conversation ended because the peer is full.
-  Problem problem_;
   Instant logged_at_ = Instant::min();
   Obstacle logged_obstacle_ = Obstacle::kOther;
   Scope scope_;

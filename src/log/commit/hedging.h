@@ -1,0 +1,78 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "core/base/error.h"
+#include "core/base/types.h"
+
+namespace harbor {
+
+// When a batch that a lander has not confirmed goes to a second lander, and when it gives up on
+// landers. A node's commits and a log's shipping both learn that from their receipts. No I/O.
+class HedgeTimer {
+ public:
+  struct Rules {
+    // Without a guess, the first receipt is believed whole.
+    std::optional<Duration> first_round_trip;
+    Duration first_delay{};  // For use until then.
+    // In multiples of the hedge's delay. When both landers are late the disks most likely are, and
+    // a commit for each of a node's many logs would make them far later.
+    int give_up_after = 0;
+    int give_up_after_with_many_logs = 0;
+  };
+
+  explicit HedgeTimer(const Rules& rules) : rules_(rules), round_trip_(rules.first_round_trip) {
+    HARBOR_CHECK(rules.first_round_trip || rules.first_delay > 0s);
+    HARBOR_CHECK(1 < rules.give_up_after);
+    HARBOR_CHECK(rules.give_up_after <= rules.give_up_after_with_many_logs);
+  }
+
+  void NoteReceipt(Duration round_trip) {
+    HARBOR_CHECK(round_trip >= 0s);
+    if (!round_trip_) round_trip_ = round_trip;
+    // One stall says little about the next receipt, but slower disks and links must be learned.
+    const Duration error = std::min(round_trip, HedgeAfter() + kLeastMargin) - *round_trip_;
+    *round_trip_ += error / 8;
+    deviation_ += (std::chrono::abs(error) - deviation_) / 8;
+  }
+
+  // Both count from when the batch was sent.
+  Duration HedgeAfter() const {
+    return round_trip_ ? *round_trip_ + std::max(4 * deviation_, kLeastMargin) : rules_.first_delay;
+  }
+  Duration GiveUpAfter(bool has_many_logs) const {
+    return (has_many_logs ? rules_.give_up_after_with_many_logs : rules_.give_up_after) *
+           HedgeAfter();
+  }
+
+ private:
+  // A batch that just misses one commit, and then meets a slow sync, takes about this much longer.
+  static constexpr Duration kLeastMargin = 8ms;
+
+  const Rules rules_;
+  std::optional<Duration> round_trip_;  // Smoothed, as is the next.
+  Duration deviation_{};
+};
+
+// Keeps hedges few where they share a link. If all batches are late the link is the cause, and more
+// bytes would make it worse.
+class HedgeBudget {
+ public:
+  HedgeBudget(double at_once, double per_receipt) : at_once_(at_once), per_receipt_(per_receipt) {}
+
+  void NoteReceipt() { spent_ = std::max(spent_ - per_receipt_, 0.0); }
+  // False, and nothing is spent, if no hedge is left.
+  bool Spend() {
+    if (spent_ + 1 > at_once_) return false;
+    ++spent_;
+    return true;
+  }
+
+ private:
+  const double at_once_;
+  const double per_receipt_;
+  double spent_ = 0;  // And not yet earned back.
+};
+
+}  // namespace harbor

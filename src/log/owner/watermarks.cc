@@ -1,0 +1,44 @@
+#include "log/owner/watermarks.h"
+
+namespace harbor {
+
+Watermarks::Mark Watermarks::Find(std::string_view peer) const {
+  const auto found = marks_.find(peer);
+  return found != marks_.end() ? found->second : Mark{};
+}
+
+std::optional<Position> Watermarks::Of(std::string_view peer) const {
+  const Mark mark = Find(peer);
+  return mark.withdrawn ? std::nullopt : mark.confirmed;
+}
+
+std::optional<Position> Watermarks::LastConfirmedBy(std::string_view peer) const {
+  return Find(peer).confirmed;
+}
+
+Position Watermarks::SeedReach(std::string_view peer) const { return Find(peer).seed_reach; }
+
+bool Watermarks::Move(const std::string& peer, WatermarkMove move) {
+  switch (move.kind) {
+    case WatermarkMove::Kind::kRaise:
+      if (Of(peer) >= move.position) return false;
+      [[fallthrough]];
+    case WatermarkMove::Kind::kSet:
+      marks_[peer] = {.confirmed = move.position};
+      break;
+    case WatermarkMove::Kind::kClear:
+      marks_.erase(peer);
+      break;
+    case WatermarkMove::Kind::kWithdraw:
+      marks_[peer] = {.confirmed = LastConfirmedBy(peer).value_or(move.position),
+                      .withdrawn = true};
+      break;
+  }
+  return true;
+}
+
+void Watermarks::SetSeedReach(const std::string& peer, Position position) {
+  marks_[peer].seed_reach = position;
+}
+
+}  // namespace harbor
