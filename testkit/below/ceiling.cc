@@ -1,9 +1,9 @@
-// Makes the program stand in for an earlier release, in tests of rolling upgrades.
+// Makes the program found sites at the level below, as if they were yet to be finalized.
 
 #include "core/base/level.h"
 
 namespace harbor {
 
-FormatLevel BuildCeiling() { return FormatLevel::kStringsAndHashes; }
+FormatLevel BuildCeiling() { return FormatLevel::kSafeguards; }
 
 }  // namespace harbor

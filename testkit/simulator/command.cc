@@ -1,13 +1,16 @@
 #include "testkit/simulator/command.h"
 
 #include "core/runtime/promise.h"
+#include "testkit/simulator/console.h"
 
 namespace harbor::simulate {
 
 class Command::Connection final : public Network, public MetaStore {
  public:
   Connection(Command& command, Site& site)
-      : console(site.name(), *this, *this), command_(command), machine_(site.admin()) {}
+      : console(site.name(), *this, *this, CommandCeiling(site)),
+        command_(command),
+        machine_(site.admin()) {}
 
   Future<Bytes> Send(const Callee& to, std::string_view method, Bytes body,
                      CallOptions options) override {

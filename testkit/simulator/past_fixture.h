@@ -5,6 +5,7 @@
 #include "cli/operate/past_key.h"
 #include "testkit/fakes/test_errors.h"
 #include "testkit/simulator/clocks_fixture.h"
+#include "testkit/simulator/console.h"
 
 namespace harbor::simulate {
 
@@ -21,7 +22,7 @@ class Pasts : public Clocks {
   using Clocks::Clocks;
 
   static harbor::Site Console(Site& site) {
-    return {site.name(), site.admin().network(), site.admin().meta()};
+    return {site.name(), site.admin().network(), site.admin().meta(), CommandCeiling(site)};
   }
 
   static void Keep(Site& site, Duration keep, Duration floor = {}) {

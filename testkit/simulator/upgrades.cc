@@ -1,6 +1,7 @@
 #include "testkit/simulator/upgrades.h"
 
 #include "cli/operate/upgrade.h"
+#include "cluster/members/records/levels.h"
 #include "log/collections/list.h"
 #include "log/state/rows.h"
 #include "testkit/simulator/console.h"
@@ -29,6 +30,7 @@ class Push final : public Job {
 Task<Position> PushOn(Node& node, LogId log) {
   const std::shared_ptr<ServedLog> served = node.Find(log);
   if (!served) Fail(Fault::kNotOwner, "{} does not serve log {}", node.name(), Raw(log));
+  RequireLevel(served->settings(), FormatLevel::kNewest);
   const auto push = std::make_shared<Push>();
   const Position position = co_await served->Submit(push).Get();
   *push->outcome;
@@ -49,19 +51,38 @@ void CheckLevels(Verdict& verdict, const Node& node, const Run& run) {
   while (const std::optional<Entry> entry = TakeEntry(entries)) {
     BytesView effects = entry->effects;
     while (const std::optional<Effect> effect = TakeEffect(effects)) {
-      CheckLevel(verdict, node, TraitsOf(effect->kind).level);
+      CheckLevel(verdict, node,
+                 effect->key == kList ? FormatLevel::kNewest : TraitsOf(effect->kind).level);
     }
   }
 }
 
 void CheckLevels(Verdict& verdict, const Node& node, const Rows& rows) {
   for (const auto& [key, value] : rows) {
-    if (key.ends_with(kList)) CheckLevel(verdict, node, TraitsOf(EffectKind::kPutList).level);
+    if (key.ends_with(kList)) CheckLevel(verdict, node, FormatLevel::kNewest);
   }
 }
 
 void Install(Site& site, FormatLevel ceiling) {
   site.installed = [ceiling](const Node&) { return ceiling; };
+}
+
+void StopAndUpgrade(Site& site) {
+  for (Node& node : site.nodes()) {
+    node.machine.Crash();
+  }
+  // The simulated release stores these at any level, unlike the one that it stands for.
+  if (const Settings old = site.view().settings; old.version > 0 && old.level == kBelowFloor) {
+    if (old.awaited || old.reign_starts || old.peer_nodes) {
+      site.ChangeSettings([](Settings& settings) {
+        settings.awaited.reset();
+        settings.reign_starts.reset();
+        settings.peer_nodes.reset();
+      });
+    }
+  }
+  Install(site, FormatLevel::kNewest);
+  site.BootStopped();
 }
 
 Task<> Finalize(Site& site, bool force) {

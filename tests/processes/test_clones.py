@@ -60,15 +60,3 @@ def test_a_standbys_nodes_at_other_addresses_get_nothing_until_they_are_named(
         assert client.call("HARBOR.WAIT", "payment", 2000) == 0
     east.run("peer", "add", "west")
     wait_until(lambda: client.call("HARBOR.WAIT", "payment", 2000) == 1)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="a peer's nodes are recorded only from level 3 on")
-def test_they_get_nothing_before_finalizing_either(unfinalized, init_site, ports):
-    east, west = start_peers(init_site, 3)
-    east.wait_mirrored("west")
-    move_nodes(west, ports)
-    client = east.client()
-    client.call("SET", "payment", "made")
-    if any(client.call("HARBOR.WAIT", "payment", 2000) == 1 for _ in range(60)):
-        pytest.fail("the nodes at other addresses have confirmed a write")

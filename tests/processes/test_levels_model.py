@@ -10,6 +10,9 @@ def test_the_rules_hold():
 
 
 @pytest.mark.parametrize("weakening, broken", [
+    ("JOIN_BELOW", "open_at_floor"),
+    ("OPEN_BELOW", "open_at_floor"),
+    ("STAY_BELOW", "open_at_floor"),
     ("JOIN_UNGUARDED", "members_know_level"),
     ("MEMBERS_ONLY", "members_know_level"),
     ("JOIN_KEY_LAST", "members_know_level"),

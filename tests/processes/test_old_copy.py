@@ -2,8 +2,6 @@
 
 import os
 
-import pytest
-
 from harness import wait_until
 
 
@@ -36,10 +34,3 @@ def export_a_filtered_old_copy(init_site, tmp_path):
 
 def test_the_export_of_a_filtered_old_copy_names_the_filter(init_site, tmp_path):
     assert "filtered copy" in export_a_filtered_old_copy(init_site, tmp_path)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="the filter is noted only from level 3 on")
-def test_it_does_so_before_finalizing_too(unfinalized, init_site, tmp_path):
-    if "filtered copy" not in export_a_filtered_old_copy(init_site, tmp_path):
-        pytest.fail("the filter is not named")

@@ -100,20 +100,6 @@ def test_a_receivers_backup_goes_on_after_its_rejoin(sites, init_site, tmp_path)
     assert new.client().call("GET", "pay:1") == b"20"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="a site stores what it has renounced only from level 3 on")
-def test_a_receivers_backup_goes_on_after_a_rejoin_before_finalizing(unfinalized, sites, tmp_path):
-    east, audit = sites
-    east.run("peer", "add", "audit", "--prefix", "pay:")
-    promote_and_meet(east, audit)
-    audit.run("backup", "run", "--to", tmp_path / "backup")
-    audit.run("rejoin", "--from", "east", "--export", audit.dir / "drill.jsonl")
-    east.wait_mirrored("audit")
-    done = audit.run("backup", "run", "--to", tmp_path / "backup", expect=None)
-    if "from after a promotion that this copy lacks" in done.stderr:
-        pytest.fail(done.stderr)
-
-
 @pytest.mark.parametrize("verb", ["rejoin", "peer add"])
 def test_a_filtered_copy_that_is_connected_anew_only_receives(sites, verb):
     east, audit = sites

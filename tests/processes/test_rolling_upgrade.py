@@ -3,12 +3,10 @@
 import json
 from dataclasses import replace
 
-import pytest
-
-from harness import HARBOR, ReplyError, Writer, harbor, wait_until
+from harness import HARBOR, Writer, harbor, wait_until
 
 BELOW = replace(harbor, path=HARBOR.with_name("harbor_below"))
-CEILINGS = {BELOW: 1, harbor: 3}
+CEILINGS = {BELOW: 3, harbor: 4}
 SITES = ("dr", "primary")
 
 
@@ -41,13 +39,6 @@ def assert_both_hold(pair, source, peer, *writers):
             pair.assert_holds(site, writer.acknowledged)
 
 
-def assert_refuses_lists(pair, site):
-    client = pair.client(site)
-    with pytest.raises(ReplyError, match="harbor upgrade finalize"):
-        client.call("RPUSH", "list", "a")
-    assert client.call("EXISTS", "list") == 0
-
-
 def test_a_pair_rolls_forward_back_and_forward_under_load(start_pair, tmp_path):
     pair = start_pair(BELOW.path, dr=15, logs=4)
     nodes = pair.names("dr") + pair.names("primary")
@@ -56,7 +47,6 @@ def test_a_pair_rolls_forward_back_and_forward_under_load(start_pair, tmp_path):
         roll(harbor, pair, nodes, forward, pair.stop)
     assert forward.error_replies == []
     assert forward.broken_connections <= len(pair.names("primary"))
-    assert_refuses_lists(pair, "primary")
     for site in SITES:
         harbor("checkpoint", "-c", pair.config(site))
 
@@ -75,7 +65,6 @@ def test_a_pair_rolls_forward_back_and_forward_under_load(start_pair, tmp_path):
         roll(harbor, pair, nodes[1::2], promoted, pair.stop)
         assert "finalize it first" in finalize(pair, "dr", expect=1).stderr
         assert finalize(pair, "primary").stdout == "primary is now at level 4.\nFinalize dr next.\n"
-        assert_refuses_lists(pair, "dr")
         finalize(pair, "dr")
         assert pair.client("dr").call("RPUSH", "list", "a") == 1
         promoted.wait_for_more()
@@ -96,16 +85,16 @@ def test_status_says_why_a_peer_at_a_lower_level_gets_nothing(start_pair):
     def upgrade(site):
         pair.kill(*pair.names(site))
         harbor("start", "--dir", pair.dir, *pair.names(site))
-        wait_until(lambda: set(upgrade_status(pair, site)["nodes"].values()) == {3})
+        wait_until(lambda: set(upgrade_status(pair, site)["nodes"].values()) == {4})
 
     upgrade("primary")
-    assert upgrade_status(pair, "primary")["peers"] == {"dr": {"level": 1, "ceiling": 1}}
+    assert upgrade_status(pair, "primary")["peers"] == {"dr": {"level": 3, "ceiling": 3}}
     assert "--force" in finalize(pair, "primary", expect=1).stderr
     assert "later release than this command" in BELOW(
         "upgrade", "finalize", "-c", pair.config("primary"), expect=1).stderr
     finalize(pair, "primary", "--force")
     pair.client("primary").call("SADD", "set", "a")
-    wait_until(lambda: "dr is at level 1" in harbor("status", "-c", pair.config("primary")).stdout)
+    wait_until(lambda: "dr is at level 3" in harbor("status", "-c", pair.config("primary")).stdout)
     assert pair.client("dr").call("EXISTS", "set") == 0
 
     upgrade("dr")

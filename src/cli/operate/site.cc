@@ -36,6 +36,7 @@ Task<> Site::Refresh() {
          name_);
   }
   RequireCeiling(ceiling_, view.settings);
+  RequireFloor(ceiling_, view.settings);
   if (began < view_read_at_) co_return;
   view_ = std::move(view);
   view_read_at_ = began;

@@ -25,7 +25,7 @@ class Site {
   const Settings& settings() const { return view_.settings; }
 
   // Reads the view from etcd. Throws kUnavailable if no node has created the cluster yet, and
-  // kRefused if its level is above the ceiling.
+  // kRefused if its level is above the ceiling or below the floor.
   Task<> Refresh();
   // Refreshes, and asks the nodes whether etcd is from a backup. Waits for one to answer, and
   // throws kUnavailable if none does.

@@ -7,9 +7,9 @@
 // 2. No process opens or serves a log whose level is above its ceiling.
 // 3. Entries and rows go only to a log whose level is at least their source's.
 // 4. The level rises only if every member that is not evicted last joined with such a ceiling.
-//
-// testkit/model/levels.pml checks these. docs/internals/formats.md has the rules for changing a
-// format.
+// 5. But no log opens below its owner's *floor*. A node first raises a cluster to that, unless it
+//    finds an earlier release running. Rule 2 stops any that it misses.
+// testkit/model/levels.pml checks these. docs/internals/formats.md says how to change a format.
 
 #include "core/base/types.h"
 

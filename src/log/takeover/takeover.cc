@@ -1,5 +1,6 @@
 #include "log/takeover/takeover.h"
 
+#include "cluster/members/records/levels.h"
 #include "log/directory/loss.h"
 #include "log/takeover/decision.h"
 #include "log/takeover/new_term.h"
@@ -12,6 +13,16 @@ namespace {
 using Writer = std::unique_ptr<ExtentWriter>;
 
 Task<> NextView(Cluster& cluster) { co_await cluster.changed().Wait(); }
+
+// The level cannot wait for the other settings, which a log that has a grant or opens for reads
+// binds only later.
+Task<Inheritance> InheritAtFloor(LogContext& context, Intent intent, AskPeers ask_peers) {
+  Inheritance found = co_await InheritUnlessInDoubt(context, intent, std::move(ask_peers));
+  const FormatLevel floor =
+      std::min(context.cluster.settings().level, FloorOf(FormatLevel::kNewest));
+  found.state.settings.level = std::max(found.state.settings.level, floor);
+  co_return found;
+}
 
 // Waits for the operator's consent to empty such a log, or for another role.
 Task<> AwaitConsentIfUnfilled(LogContext& context, DirectoryState& state) {
@@ -65,7 +76,7 @@ Task<TakenOver> TakeOver(LogContext& context, AskPeers ask_peers,
   if (context.claim.is_seized()) opening.Add(0, OpenEmptyExtent(context));
   const Intent hoped_for = context.FullWidth() ? Intent::kWrite : Intent::kReadOnly;
   std::set<Incarnation> asked = LiveProcesses(context.cluster.view());
-  Inheritance found = co_await InheritUnlessInDoubt(context, hoped_for, ask_peers);
+  Inheritance found = co_await InheritAtFloor(context, hoped_for, ask_peers);
   co_await AwaitConsentIfUnfilled(context, found.state);
   if (on_found && hoped_for == Intent::kWrite) on_found(found);
   if (Writer first = co_await FirstExtent(context, opening)) {
@@ -75,7 +86,7 @@ Task<TakenOver> TakeOver(LogContext& context, AskPeers ask_peers,
     co_return co_await OpenForWrites(context, std::move(found), std::move(first));
   }
   if (hoped_for == Intent::kWrite) {
-    found = co_await InheritUnlessInDoubt(context, Intent::kReadOnly, ask_peers);
+    found = co_await InheritAtFloor(context, Intent::kReadOnly, ask_peers);
   }
   co_return co_await OpenForReads(context, std::move(found), std::move(asked));
 }

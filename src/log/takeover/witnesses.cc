@@ -189,7 +189,10 @@ Task<> RequireSettingsAsLate(LogContext& context, const Settings& bound) {
   Cluster& cluster = context.cluster;
   if (bound.version == 0) co_return;
   const auto are_later = [&] {
-    return bound.version > cluster.settings().version || bound.level > cluster.settings().level;
+    const Settings& own = cluster.settings();
+    // Raising a restored etcd to the floor gives out the next version again.
+    const bool is_rival = bound.version == own.version && bound.level != own.level;
+    return bound.version > own.version || bound.level > own.level || is_rival;
   };
   // The former owner may have bound them since the claim.
   if (are_later()) co_await cluster.Commit({.get = {SettingsKey()}});

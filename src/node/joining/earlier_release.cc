@@ -1,6 +1,7 @@
 #include "node/joining/earlier_release.h"
 
 #include "cluster/members/records/callee.h"
+#include "cluster/members/records/levels.h"
 #include "node/messages/identity_messages.h"
 
 namespace harbor {
@@ -15,17 +16,27 @@ bool LastRanBeforeRosters(const Member& known) {
 
 }  // namespace
 
-Task<> RequireNoEarlierRelease(Network& network, const View& view) {
+Task<> RequireNoEarlierRelease(Network& network, const View& view, FormatLevel ceiling) {
+  const bool is_below_floor = view.settings.level < FloorOf(ceiling);
   Gather<NodeIdentity> answers;
   for (const auto& [id, member] : view.members) {
-    if (member.release >= kRelease || member.duty == Duty::kEvicted) continue;
+    if ((member.release >= kRelease && !is_below_floor) || member.duty == Duty::kEvicted) continue;
     answers.Add(Raw(id), network.Call(CalleeFor(view, member), GetIdentity{}, {.timeout = 2s}));
   }
-  while (const auto answer = co_await answers.Next()) {
-    if (!answer->result.Is(Fault::kRefused)) continue;
-    Fail(Fault::kRefused,
-         "stop all nodes of the earlier release before starting this one; {} at {}",
-         view.Find(static_cast<NodeId>(answer->tag))->name, answer->result.error().what());
+  while (auto answer = co_await answers.Next()) {
+    const Member& member = *view.Find(static_cast<NodeId>(answer->tag));
+    if (member.release < kRelease && answer->result.Is(Fault::kRefused)) {
+      Fail(Fault::kRefused,
+           "stop all nodes of the earlier release before starting this one; {} at {}", member.name,
+           answer->result.error().what());
+    }
+    if (is_below_floor && answer->result.ok() && answer->result->member.ceiling < ceiling) {
+      Fail(Fault::kRefused,
+           "stop all nodes of the earlier release before starting this one; {} at {} runs one, and "
+           "{} is at level {}. Only a site at level {} is upgraded node by node",
+           member.name, member.address, view.settings.name, Raw(view.settings.level),
+           Raw(FloorOf(ceiling)));
+    }
   }
 }
 

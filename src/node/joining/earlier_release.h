@@ -4,9 +4,9 @@
 
 namespace harbor {
 
-// Throws kRefused while a member runs an earlier release, which would close its logs on meeting a
-// record that this one wrote.
-Task<> RequireNoEarlierRelease(Network& network, const View& view);
+// Throws kRefused while a member answers that runs a release which one with this ceiling cannot
+// serve beside. That is 0.3.0 or earlier, and in a cluster below the floor any earlier release.
+Task<> RequireNoEarlierRelease(Network& network, const View& view, FormatLevel ceiling);
 
 enum class FolderOrigin { kEmpty, kFromBeforeRosters, kLater };
 

@@ -131,7 +131,7 @@ Task<> Membership::TryToJoin() {
     Fail(Fault::kUnavailable,
          "this node has data, but etcd does not know it; run `harbor recover`");
   }
-  co_await RequireNoEarlierRelease(cluster_.network(), view);
+  co_await RequireNoEarlierRelease(cluster_.network(), view, self_.ceiling);
   const bool in_doubt = MayBeAnotherFolderOfItsName(view, self_, DescribeFolder());
   if (in_doubt && !moved_) RefuseAtAnotherAddress(*view.Find(self_.id()));
   if (in_doubt || was_superseded_) co_await YieldToSuccessor(view);
@@ -313,15 +313,25 @@ Task<Member> Membership::Register(const View& view, bool disk_is_new) {
   co_return record;
 }
 
-// Either this sees the level that `upgrade finalize` sets, or that sees this node's ceiling.
+// Either this sees the level that `upgrade finalize` sets, or that sees this node's ceiling. The
+// same transaction raises a cluster to the floor, so a node that is refused changes nothing.
 Task<> Membership::CommitRecord(const View& view, const Member& record) {
   const std::string key = MemberKey(self_.name);
+  Settings settings = view.settings;
   for (MetaStore::Revision checked = view.RevisionOf(SettingsKey());;) {
-    const auto outcome = co_await cluster_.meta().Commit(
-        {.expect = {{key, view.RevisionOf(key)}, {SettingsKey(), checked}},
-         .put = {{key, PackMeta(record)}, {std::string(kJoinKey), ""}},
-         .get = {SettingsKey()}});
-    if (outcome.applied) co_return;
+    MetaStore::Transaction join{.expect = {{key, view.RevisionOf(key)}, {SettingsKey(), checked}},
+                                .put = {{key, PackMeta(record)}, {std::string(kJoinKey), ""}},
+                                .get = {SettingsKey()}};
+    const bool raises = settings.level < FloorOf(self_.ceiling);
+    if (raises) {
+      RaiseToFloor(self_.ceiling, settings);
+      join.put.emplace_back(SettingsKey(), PackMeta(settings));
+    }
+    const auto outcome = co_await cluster_.meta().Commit(std::move(join));
+    if (outcome.applied) {
+      if (raises) spdlog::info("raised {} to level {}", settings.name, Raw(settings.level));
+      co_return;
+    }
     // The settings may change while a large site starts, and reading the whole view costs more.
     View latest;
     latest.Merge(outcome.got.at(0));
@@ -330,6 +340,11 @@ Task<> Membership::CommitRecord(const View& view, const Member& record) {
       Fail(Fault::kUnavailable, "this node's record changed meanwhile");
     }
     HeedLevel(latest.settings);
+    // Only an earlier release would have changed the settings, and left them there.
+    if (latest.settings.level < FloorOf(self_.ceiling)) {
+      Fail(Fault::kUnavailable, "the settings changed meanwhile");
+    }
+    settings = latest.settings;
     checked = latest.LastRevision();
   }
 }
@@ -355,6 +370,10 @@ Task<> Membership::KeepRecord() {
   while (identity_->generation <= cluster_.settings().generation) {
     co_await Sleep(200ms);
     if (has_lost_record_) Fail(Fault::kUnavailable, "etcd lost this node's record");
+    const Settings& settings = cluster_.settings();
+    if (settings.id == identity_->cluster && settings.level < FloorOf(self_.ceiling)) {
+      Fail(Fault::kUnavailable, "etcd is from before the upgrade");
+    }
     const std::string key = MemberKey(self_.name);
     Member record = *cluster_.view().Find(self_.id());
     const Bytes before = PackMeta(record);

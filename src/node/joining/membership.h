@@ -35,7 +35,8 @@ class Membership {
   // or holds something else than this node's cluster. Throws kRefused if the node must not join.
   Task<> Join();
   // Publishes whether the disk is full. Ends once this node is told of a later generation.
-  // Throws if its record has given way to a dead process's. Either way it must join again.
+  // Throws if its record has given way to a dead process's, or the level has fallen below the
+  // floor. In each case it must join again.
   Task<> KeepRecord();
   // Rewrites the identity file if it rots, or `recover` would count this disk as lost. Throws
   // kRefused if someone else's blocks appear in the folder.

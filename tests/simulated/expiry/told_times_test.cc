@@ -141,11 +141,6 @@ TEST(TimeToLive, IsNotCutByADateThatLaggedBeforeASettledOutage) {
   EXPECT_LE(SettleAnOutageAfterALaggingDate(FormatLevel::kNewest), kRoundingMs);
 }
 
-TEST(OpenBug, ADateThatLaggedBeforeFinalizingCutsATimeToLive) {
-  const int64_t cut_ms = SettleAnOutageAfterALaggingDate(FormatLevel::kCollections);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(cut_ms, kRoundingMs), "cut_ms");
-}
-
 // A node that has restarted is unsure of the time until it gets a quick answer.
 TEST(TimeToLive, IsNotShortOnANodeThatIsUnsureOfTheTime) {
   Clocks clocks(TwoLogs(Topology::kAlone));

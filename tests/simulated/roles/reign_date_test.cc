@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cli/operate/promote.h"
@@ -94,18 +93,15 @@ TEST(Promote, IsOrderedAfterABootWhateverThePrimarysClocksSaid) {
 
 Plan BeforeTheUpgrade() {
   Plan plan = MakePlan(Topology::kFanOut);
-  plan.ceiling = FormatLevel::kCollections;
+  plan.ceiling = kBelowFloor;
   return plan;
 }
 
-void Upgrade(Scenario& scenario, Site& site) {
-  Install(site, FormatLevel::kNewest);
-  for (Node& node : site.nodes()) {
-    site.Boot(node);
-    scenario.RunFor(1s);
+void Upgrade(Scenario& scenario, std::vector<std::string> sites = {"far", "dr", "primary"}) {
+  for (const std::string& name : sites) {
+    StopAndUpgrade(scenario.site(name));
   }
-  *scenario.Attempt(Finalize(site, /*force=*/true));
-  scenario.RunFor(5s);
+  scenario.RunFor(10s);
 }
 
 // Often enough that chance cannot pass for order.
@@ -119,14 +115,14 @@ void ExpectOrderedInTurns(Scenario& scenario, Site& one, Site& other) {
   }
 }
 
-TEST(Promote, IsOrderedWhileOnlyOneStandbyIsFinalized) {
+TEST(Promote, IsOrderedWhetherOrNotThePrimaryIsUpgraded) {
   Scenario scenario(BeforeTheUpgrade());
   Clocks::Skew(scenario.primary(), -10min);
   AwaitMirrored(scenario, scenario.primary());
-  for (const char* name : {"far", "primary"}) {
-    Upgrade(scenario, scenario.site(name));
-    ExpectOrderedInTurns(scenario, scenario.dr(), scenario.site("far"));
-  }
+  Upgrade(scenario, {"far", "dr"});
+  ExpectOrderedInTurns(scenario, scenario.dr(), scenario.site("far"));
+  Upgrade(scenario, {"primary"});
+  ExpectOrderedInTurns(scenario, scenario.dr(), scenario.site("far"));
 }
 
 TEST(Promote, IsOrderedAfterAReignThatWasStampedBeforeTheUpgrade) {
@@ -135,9 +131,7 @@ TEST(Promote, IsOrderedAfterAReignThatWasStampedBeforeTheUpgrade) {
   Crowd crowd(scenario);
   *crowd.Run(crowd.Switchover(scenario.primary(), scenario.dr()));
   *crowd.Run(crowd.Switchover(scenario.dr(), scenario.primary()));
-  for (const char* name : {"far", "dr", "primary"}) {
-    Upgrade(scenario, scenario.site(name));
-  }
+  Upgrade(scenario);
   ExpectOrderedInTurns(scenario, scenario.dr(), scenario.site("far"));
 }
 
@@ -317,28 +311,32 @@ class TwoPromotionsInAnUpgrade : public TwoPromotions {
   TwoPromotionsInAnUpgrade() : TwoPromotions(BeforeTheUpgrade()) { Boot(earlier, 10min); }
 };
 
-TEST_F(TwoPromotionsInAnUpgrade, BothStopIfNeitherIsFinalized) {
+TEST_F(TwoPromotionsInAnUpgrade, BothStopIfTheyCameBeforeIt) {
   PromoteBoth();
+  Upgrade(scenario);
   ExpectOperatorChooses(earlier);
 }
 
-TEST_F(TwoPromotionsInAnUpgrade, BothStopIfOnlyTheWinnerIsFinalized) {
-  Upgrade(scenario, earlier);
-  PromoteBoth();
+TEST_F(TwoPromotionsInAnUpgrade, BothStopIfOnlyTheWinnerIsUpgraded) {
+  Upgrade(scenario, {"dr"});
+  *crowd.Run(crowd.Promote(earlier, /*force=*/true));
+  scenario.RunFor(10s);
+  *crowd.Run(crowd.Promote(later, /*force=*/true));
+  Upgrade(scenario, {"far", "primary"});
   ExpectOperatorChooses(later);
 }
 
-using OpenBugOfTwoPromotions = TwoPromotionsInAnUpgrade;
-
-TEST_F(OpenBugOfTwoPromotions, ASwitchoverBeforeFinalizingHidesTheRival) {
+TEST_F(TwoPromotionsInAnUpgrade, ASwitchoverAfterItDoesNotHideTheRival) {
   *crowd.Run(crowd.Promote(earlier, /*force=*/false));
+  Upgrade(scenario);
   RejoinOldPrimary(earlier, later);
   *crowd.Run(crowd.Switchover(earlier, scenario.primary()));
-  *crowd.Run(crowd.Promote(later, /*force=*/false));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(PrimariesAfterHealing(), ""), "primary");
+  *crowd.Run(crowd.Promote(later, /*force=*/true));
+  EXPECT_EQ(PrimariesAfterHealing(), "");
 }
 
 TEST_F(TwoPromotionsInAnUpgrade, ADeposedPrimaryWithNoWordNeedsForce) {
+  Upgrade(scenario, {"primary"});
   EXPECT_TRUE(FailedWith(PromoteDeposedPrimaryThatMissedTheWord(), Fault::kRefused, "may lack"));
 }
 

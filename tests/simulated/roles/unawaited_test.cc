@@ -1,7 +1,6 @@
 // A site that can learn that it was not awaited is promoted only by force.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cli/operate/peers.h"
@@ -169,70 +168,55 @@ TEST_F(BehindARelay, ASiteKnowsThatNoReplyWaitsForIt) {
   EXPECT_EQ(Objection(scenario.dr()), "");
 }
 
-class TwoStandbysBeforeFinalizing : public TwoStandbys {
+class TwoStandbysInAnUpgrade : public TwoStandbys {
  protected:
-  TwoStandbysBeforeFinalizing() : TwoStandbys(AtLevelBelow(MakePlan(Topology::kFanOut))) {}
+  TwoStandbysInAnUpgrade() : TwoStandbys(BelowFloor(MakePlan(Topology::kFanOut))) {}
 
-  static Plan AtLevelBelow(Plan plan) {
-    plan.ceiling = FormatLevel::kCollections;
+  static Plan BelowFloor(Plan plan) {
+    plan.ceiling = kBelowFloor;
     return plan;
   }
-  void Roll(Site& site) {
-    Install(site, FormatLevel::kNewest);
-    for (Node& node : site.nodes()) {
-      site.Boot(node);
-      scenario.RunFor(6s);
+  void UpgradeAll() {
+    for (Site& site : scenario.sites()) {
+      StopAndUpgrade(site);
     }
+    scenario.RunFor(15s);
   }
 };
 
-TEST_F(TwoStandbysBeforeFinalizing, APausedOneNeedsForceEvenAfterItsNodesRestartInTurn) {
+TEST_F(TwoStandbysInAnUpgrade, APausedOneNeedsForce) {
   SetPaused(true);
-  scenario.RunFor(5s);
-  fabric.Cut("primary", "far");
-  fabric.Cut("dr", "far");
-  Roll(scenario.site("far"));
-  EXPECT_THAT(Objection(scenario.site("far")), HasSubstr("paused"));
+  UpgradeAll();
+  EXPECT_THAT(Objection(far), HasSubstr("paused"));
   EXPECT_EQ(Objection(scenario.dr()), "");
 }
 
-TEST_F(TwoStandbysBeforeFinalizing, AResumedOneNeedsNone) {
+TEST_F(TwoStandbysInAnUpgrade, APauseDoesNotOutlastAResumptionThatGaveNoWord) {
   SetPaused(true);
-  SetPaused(false);
-  scenario.RunFor(5s);
-  EXPECT_EQ(Objection(scenario.site("far")), "");
-}
-
-using OpenBugOfPauses = TwoStandbysBeforeFinalizing;
-
-TEST_F(OpenBugOfPauses, OneOutlastsAResumptionByAPrimaryThatGivesNoWord) {
-  SetPaused(true);
-  Lose({SwapWord::kMethod});  // As if the primary had gone back to 0.4.0.
+  Lose({SwapWord::kMethod});
   SetPaused(false);
   AwaitMirrored(scenario, primary);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Objection(far), ""), "paused");
+  Lose({});
+  UpgradeAll();
+  EXPECT_EQ(Objection(far), "");
 }
 
-TEST_F(TwoStandbysBeforeFinalizing, OneThatWasRemovedUntoldFindsThatOut) {
+TEST_F(TwoStandbysInAnUpgrade, OneThatWasRemovedUntoldFindsThatOut) {
   primary.ChangeSettings([](Settings& own) {
     std::erase_if(own.peers, [](const Peer& peer) { return peer.name == "far"; });
   });
   fabric.Cut("dr", "far");
-  scenario.RunFor(10s);
-  EXPECT_THAT(Objection(scenario.site("far")), HasSubstr("removed"));
+  UpgradeAll();
+  EXPECT_THAT(Objection(far), HasSubstr("removed"));
 }
 
-TEST_F(TwoStandbysBeforeFinalizing, FinalizingDoesNotVouchForOneThatIsBehind) {
+TEST_F(TwoStandbysInAnUpgrade, TheUpgradeDoesNotVouchForOneThatIsBehind) {
   SetPaused(true);
   scenario.AwaitWatermark(scenario.Write());
   Lose({Batch::kMethod, Land::kMethod});
   SetPaused(false);
-  for (const char* name : {"far", "dr", "primary"}) {
-    Roll(scenario.site(name));
-    *scenario.Attempt(Finalize(scenario.site(name), /*force=*/true));
-  }
-  scenario.RunFor(10s);
-  EXPECT_THAT(Objection(scenario.site("far")), HasSubstr("not caught up"));
+  UpgradeAll();
+  EXPECT_THAT(Objection(far), HasSubstr("not caught up"));
   EXPECT_EQ(Objection(scenario.dr()), "");
 }
 

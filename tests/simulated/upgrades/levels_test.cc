@@ -57,7 +57,7 @@ struct Upgrading : Scenario {
   }
   void ExpectNoLists(Site& site, LogId log = kLog) {
     AwaitAnswer(*this, site, log, Request::kBlindWrite);
-    EXPECT_TRUE(FailedWith(Attempt(PushToList(site, log)), Fault::kInvalid, kRemedy));
+    EXPECT_TRUE(FailedWith(Attempt(PushToList(site, log)), Fault::kRefused, kRemedy));
   }
   void Recover(Site& site) {
     user.Complete("recover", [&] { return user.Recover(site, ListedNodes(site), /*force=*/true); });
@@ -73,7 +73,7 @@ TEST(Levels, NodesGoForwardAndBackUntilTheSiteIsFinalized) {
   pair.Roll(pair.primary(), kOld);
   pair.AwaitWatermark(pair.Write());
   EXPECT_TRUE(FailedWith(pair.TryToFinalize(pair.primary(), /*force=*/true), Fault::kRefused,
-                         "primary-4 last ran a release with ceiling 1"));
+                         "primary-4 last ran a release with ceiling 3"));
   EXPECT_TRUE(
       FailedWith(pair.TryToFinalize(pair.dr()), Fault::kRefused, "some nodes of peer primary"));
   pair.Roll(pair.primary());

@@ -20,6 +20,19 @@ void RequireCeiling(FormatLevel ceiling, const Settings& settings) {
        settings.name, Raw(settings.level), Raw(ceiling));
 }
 
+void RequireFloor(FormatLevel ceiling, const Settings& settings) {
+  if (settings.level >= FloorOf(ceiling)) return;
+  Fail(Fault::kRefused,
+       "{} is at level {} of an earlier release, and this program needs level {}; use that "
+       "release's command, or stop all its nodes and start them with this one",
+       settings.name, Raw(settings.level), Raw(FloorOf(ceiling)));
+}
+
+void RaiseToFloor(FormatLevel ceiling, Settings& settings) {
+  if (settings.level >= FloorOf(ceiling)) return;
+  ChangeSettings(settings, [ceiling](Settings& next) { next.level = FloorOf(ceiling); });
+}
+
 std::string DescribeLowerLevel(std::string_view cluster, FormatLevel has, FormatLevel needed) {
   return fmt::format(
       "{} is at level {}, and takes no data of level {}; upgrade its nodes, and run `harbor "

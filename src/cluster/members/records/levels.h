@@ -16,6 +16,15 @@ FormatLevel CeilingOf(const View& view);
 // Throws kRefused if a program with this ceiling must leave the cluster alone.
 void RequireCeiling(FormatLevel ceiling, const Settings& settings);
 
+// The lowest level at which a program works. A release rolls only from the one before it, so that
+// is the level below its ceiling. It still reads all that was stored at lower ones.
+constexpr FormatLevel FloorOf(FormatLevel ceiling) { return FormatLevel(Raw(ceiling) - 1); }
+
+// Throws kRefused if the cluster is below the floor of a program with this ceiling.
+void RequireFloor(FormatLevel ceiling, const Settings& settings);
+// Does nothing to a cluster that is at that floor or above it.
+void RaiseToFloor(FormatLevel ceiling, Settings& settings);
+
 // Why a cluster at level `has` cannot take data of level `needed`, and the remedy.
 std::string DescribeLowerLevel(std::string_view cluster, FormatLevel has, FormatLevel needed);
 // Throws kRefused with that text, unless the cluster is at that level or a higher one.
