@@ -37,6 +37,7 @@ function(harbor_layer name)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test PRIVATE ${name} ${LAYER_TEST_USES} fakes GTest::gtest_main)
     add_test(NAME ${name} COMMAND ${name}_test)
+    set_tests_properties(${name} PROPERTIES LABELS unit)
   endif()
 endfunction()
 

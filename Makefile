@@ -2,26 +2,61 @@ BUILD ?= build
 SANITIZE ?=
 FUZZ_SECONDS ?= 60
 CORES := $(shell nproc)
-# Each end-to-end test runs some thirty processes.
-TEST_JOBS ?= $(shell echo $$(( ($(CORES) + 3) / 4 )))
+GIB := $(shell awk '/^MemTotal/ { print int($$2 / 1048576) }' /proc/meminfo)
+# Each end-to-end test runs some thirty processes, and gets two cores and 7 GiB. More than 16 would
+# wait for the disk and for ports.
+TEST_JOBS ?= $(shell printf '%s\n' $$(( ($(CORES) + 1) / 2 )) $$(( $(GIB) / 7 + 1 )) 16 | sort -n | head -1)
+# `make check` lints what differs from this commit.
+BASE ?= main
 # Debian's Python, which sees Debian's packages.
 PYTHON := /usr/bin/python3
+CTEST = ctest --test-dir $(BUILD) --parallel $(CORES) --output-on-failure --timeout 900 --no-tests=error
 CXX_FILES = $(shell find src testkit tests/simulated bench cmake -name '*.cc' -o -name '*.h')
 
+# What the tests of real processes run.
+PROCESS_PROGRAMS := harbor harbor_below format_samples
+UNIT_TESTS = $(shell ctest --test-dir $(BUILD) --show-only --label-regex unit | awk '/Test +\#/ { print $$3 "_test" }')
 # The unit tests of code that parses, packs or holds buffers by hand.
 SANITIZED := base runtime erasure blocks stream state format commit execute sandbox resp
 
-.PHONY: all programs test sanitize demo lint format snapshot fuzz deb bundle clean
+.PHONY: all check test sanitize demo lint format snapshot fuzz deb bundle clean
+.PHONY: test-units test-simulated test-processes programs process-programs compile-commands lint-text
 .PHONY: build-packages test-packages lint-packages
+# Two runs of ninja in one folder would spoil each other's records.
+.NOTPARALLEL:
 
 all: $(BUILD)/build.ninja | build-packages
 	ninja -C $(BUILD) harbor
 
-programs: $(BUILD)/build.ninja tests/processes/clients/node_modules | test-packages
+programs: $(BUILD)/build.ninja | test-packages
 	ninja -C $(BUILD)
 
-test: programs
-	ctest --test-dir $(BUILD) --parallel $(CORES) --output-on-failure --timeout 900
+process-programs: $(BUILD)/build.ninja tests/processes/clients/node_modules | test-packages
+	ninja -C $(BUILD) $(PROCESS_PROGRAMS)
+
+compile-commands: $(BUILD)/build.ninja
+	ninja -C $(BUILD) build.ninja
+
+# For daily work: the unit tests, 100 seeds, one disaster with real processes, the docs, and lint.
+check: compile-commands lint-text process-programs
+	ninja -C $(BUILD) harbor_sim $(UNIT_TESTS)
+	$(CTEST) --label-regex unit
+	$(BUILD)/harbor_sim --count 100 --jobs $(CORES)
+	HARBOR=$(BUILD)/harbor $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) --dist loadfile \
+	  $(patsubst %,tests/processes/test_%.py,tutorial docs error_pages layers formats)
+	{ git diff --name-only --merge-base $(BASE) && git ls-files --others --exclude-standard; } \
+	  >$(BUILD)/changed.txt
+	grep -E '\.(cc|h)$$' $(BUILD)/changed.txt | xargs -r tools/tidy.py --build $(BUILD) --jobs $(CORES)
+
+test: test-units test-simulated test-processes
+
+test-units: programs
+	$(CTEST) --label-regex unit
+
+test-simulated: programs
+	$(CTEST) --label-exclude unit
+
+test-processes: process-programs
 	HARBOR=$(BUILD)/harbor $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) --dist loadfile --durations 10
 
 sanitize: | test-packages
@@ -34,12 +69,13 @@ sanitize: | test-packages
 demo: all
 	$(PYTHON) tools/demo.py $(BUILD)/harbor
 
-lint: $(BUILD)/build.ninja | lint-packages
+lint: lint-text compile-commands
+	tools/tidy.py --build $(BUILD) --jobs $(CORES)
+
+lint-text: | lint-packages
 	@clang-format-19 --dry-run --Werror $(CXX_FILES)
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy .
-	ninja -C $(BUILD) build.ninja
-	run-clang-tidy-19 -quiet -p $(BUILD) -j $(CORES) '^$(CURDIR)/(src|testkit|tests|bench)/'
 
 format: | lint-packages
 	@clang-format-19 -i $(CXX_FILES)

@@ -4,6 +4,8 @@ import pytest
 
 from harness import HARBOR, Pair, PortRange, Site, harbor
 from harness.imports import SMALL_SITE, Target
+from harness.schedule import (pytest_collection_modifyitems, pytest_runtest_logreport,  # noqa: F401
+                              pytest_terminal_summary)
 from harness.sources import Servers
 
 

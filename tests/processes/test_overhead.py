@@ -3,9 +3,21 @@ import os
 import re
 from pathlib import Path
 
+from harness import wait_until
+
 DATA_BYTES = int(float(os.environ.get("HARBOR_OVERHEAD_BYTES", "2e9")))
 VALUE_BYTES = 50_000
 BATCH = 200
+
+
+def checkpoint_and_trim(pair):
+    """A standby trims only once its source's next heartbeat has come, which a busy disk delays."""
+    ends = [log["last"] for log in pair.status("dr")["logs"]]
+    pair.run("dr", "checkpoint")
+    wait_until(lambda: all(log["first"] is not None and log["first"] > end
+                           for log, end in zip(pair.status("dr")["logs"], ends)), "the trim")
+    # This waits for the deletions, which follow a trim in the background.
+    pair.run("dr", "checkpoint")
 
 
 def test_dr_holds_incompressible_data_once_at_no_more_than_one_and_a_half_times(start_pair):
@@ -21,10 +33,11 @@ def test_dr_holds_incompressible_data_once_at_no_more_than_one_and_a_half_times(
         client.pipeline([("SET", *item) for item in values.items()])
         samples.update([values.popitem()])
     pair.wait_mirrored()
-    pair.run("dr", "checkpoint")
+    checkpoint_and_trim(pair)
     history_bytes = pair.status("dr")["history"]["disk_bytes"]
     assert 1.4 <= (pair.disk_bytes("dr") - history_bytes) / DATA_BYTES <= 1.5
     pair.run("dr", "history", "set", "--keep", "0")
+    wait_until(lambda: pair.status("dr")["history"]["disk_bytes"] == 0, "the history to go")
     pair.run("dr", "checkpoint")
 
     ratio = pair.disk_bytes("dr") / DATA_BYTES

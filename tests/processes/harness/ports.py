@@ -1,5 +1,7 @@
 import socket
 
+from harness.waiting import wait_until
+
 
 def _bind(port):
     holder = socket.socket()
@@ -21,12 +23,11 @@ class PortRange:
     """
 
     def __init__(self):
-        for thousand in range(30000, 9999, -2000):
-            for base in range(thousand, thousand + 1000, 200):
-                if self._claim(base):
-                    self.base = base
-                    return
-        raise RuntimeError("no free range of ports")
+        # There are 55, and many workers that each hold several may have to take turns.
+        bases = [base for thousand in range(30000, 9999, -2000)
+                 for base in range(thousand, thousand + 1000, 200)]
+        self.base = wait_until(lambda: next(filter(self._claim, bases), None),
+                               "a free range of ports", interval=1)
 
     def _claim(self, base):
         self._mark = socket.socket(socket.AF_UNIX)

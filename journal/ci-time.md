@@ -1,0 +1,35 @@
+# A shorter CI
+
+## The problem
+
+The full CI took 23 minutes on 32 cores, and there was no smaller check for daily work. A model's review of 0.4.1 measured its parts, mostly as CPU time on a crowded machine.
+
+| Part | Cost |
+| --- | --- |
+| A cold build of `harbor` | 49 core-minutes |
+| clang-tidy, never cached | 3 to 19 s a file, so about 170 core-minutes |
+| 1,000 seeds on 8 jobs | At least 2 minutes |
+| 248 tests of Spin models | 273 s |
+| 28 of the other 728 Python tests | 994 s, of which about 550 on a core |
+
+It inferred that pytest took 16 of the 23 minutes, on 8 workers. pytest also waited for every test program to be built, and for CTest.
+
+## What was done
+
+- **pytest starts once its own programs have linked.** The other builds, CTest and the sanitizers run beside it. Whatever uses real time has the usual priority, and the rest is niced.
+- **16 workers, with the longest files first.** The review proposed 20. But a test may hold three of the 55 ranges of ports, and all workers sync to one disk. A worker now waits for a range instead of failing.
+- **clang-tidy's passes are cached** by a hash of the input, the flags, the settings and the version, without the checkout's path. Plain preprocessed text would not do, since it drops `NOLINT` comments, macros and indentation, which checks read. `-frewrite-includes` keeps them. Failures are never cached.
+- **`make check`** runs the unit tests, 100 seeds, the tutorial and the checks of docs and formats, and lints changed files.
+
+No test was dropped, and no limit changed.
+
+## The flaky test of overhead
+
+`test_overhead.py` had seen 1.63, 1.66 and 1.78 times the data, where it allows 1.5. [An earlier fix](bugs/checkpoint-gives-up-on-slow-work.md) lengthened two waits, but left a third.
+A standby keeps its entries until its logs are complete beyond the checkpoint, which takes the source's next heartbeat. If none comes in 3 s, `checkpoint` takes the source to be gone, and returns without that trim. A primary on a saturated disk can be so late.
+
+With 700 MB of data, and the primary paused during `checkpoint`, DR held 2.78 times the data when the command returned. One second after the primary had resumed it held 1.526, exactly as in a run with no pause. (The journals' 72 MiB weigh more at that size.)
+The failed runs left no logs, so this is a cause that we could reproduce, and not proof that it was theirs.
+
+Keeping those entries is right, since a consistent promotion needs them. So the test now waits until `status` shows the trim, and until history is gone, before it measures once. Its bounds are the same.
+It no longer shows that one `checkpoint` is enough, which `RequestedCheckpoint.*` does in simulated time. The command still does not say that it left entries.
