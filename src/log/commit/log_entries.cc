@@ -31,24 +31,40 @@ LogEntries::LogEntries(LogContext& context, Directory& directory, LogWriter* wri
   if (context.writable()) scope_.Spawn(StoreAbsorbed());
 }
 
+void LogEntries::SetLandingPath(LandingPath* path) {
+  HARBOR_CHECK(path == nullptr || (landing_path_ == nullptr && writer_ != nullptr));
+  landing_path_ = path;
+}
+
 Task<> LogEntries::Append(std::vector<Chunk> chunks, std::vector<RunPtr> runs) {
-  HARBOR_CHECK(chunks.size() == runs.size());
+  HARBOR_CHECK(!runs.empty() && chunks.size() == runs.size());
+  const Position batch_last = runs.back()->last;
   std::vector<Unpacked> batch;
   batch.reserve(runs.size());
   for (size_t i = 0; i < runs.size(); ++i) {
+    HARBOR_CHECK(chunks[i].first == runs[i]->first && chunks[i].last == runs[i]->last);
     batch.push_back({std::move(chunks[i]), std::move(runs[i])});
   }
-  if (land && co_await land(batch)) co_return Absorb(std::move(batch));
+  auto outcome = LandingPath::Outcome::kDeclined;
+  if (landing_path_ != nullptr) outcome = co_await landing_path_->Offer(batch);
+  if (outcome == LandingPath::Outcome::kLanded) {
+    Absorb(std::move(batch));
+    HARBOR_CHECK(last() == batch_last);
+    co_return;
+  }
+  // If a stream has it too, that is harmless: an heir finds the same entries in both.
   for (Unpacked& entries : batch) {
     Queue(std::move(entries));
   }
   co_await Store();
+  HARBOR_CHECK(stored() >= batch_last);
 }
 
 void LogEntries::Absorb(std::vector<Unpacked> landed) {
   if (landed.empty()) return;
   context_.unsure.NoteFollowing(end(), landed);
   for (Unpacked& entries : landed) {
+    HARBOR_CHECK(entries.run->first <= last() + 1);
     Show(entries.run, FramesToKeep(entries));
     Queue(std::move(entries));
   }
@@ -83,6 +99,7 @@ void LogEntries::Show(RunPtr run, Frames frames) {
     run = Slice(run, shown_.position + 1, run->last);
     frames = nullptr;
   }
+  HARBOR_CHECK(recent_.empty() || recent_.back().run->last + 1 == run->first);
   shown_ = {run->last, run->last_time_ms};
   const size_t bytes = run->entries.size() + kRunOverheadBytes;
   if (HasEffects(run->entries)) {
@@ -131,7 +148,9 @@ Task<> LogEntries::Store() {
         tiny_bytes > kInlineBytes,
         [parts = std::move(parts)]() mutable { return ChunksToStore(std::move(parts)); });
     HARBOR_CHECK(writer_ != nullptr);
+    const Position stripe_last = chunks.back().last;
     co_await writer_->Append(std::move(chunks));
+    HARBOR_CHECK(stored() == stripe_last && stored() <= queued_);
     context_.unsure.NoteStored(stored());
     context_.SetMark(std::max(stored(), context_.unsure.SureThrough(last())));
     for (auto& [run, frames] : runs) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "log/commit/landing_path.h"
 #include "log/commit/log_writer.h"
 
 namespace harbor {
@@ -21,8 +22,11 @@ class LogEntries {
   // Notified after each commit.
   Signal& grew() { return grew_; }
 
+  // Null for none. It must be taken away before it is destroyed, and no other is set meanwhile.
+  void SetLandingPath(LandingPath* path);
   // Commits `chunks`, each of which holds the run at its place in `runs`. One call at a time.
-  // Entries that have been absorbed meanwhile are skipped.
+  // They go by the landing path if that takes them, and otherwise in the log's own stripes. Entries
+  // that have been absorbed meanwhile are skipped. If it throws, they may be committed or not.
   Task<> Append(std::vector<Chunk> chunks, std::vector<RunPtr> runs);
   // Shows entries that are committed in a landing stream, and stores them soon. They must follow
   // on, and may overlap what the log has.
@@ -65,9 +69,6 @@ class LogEntries {
   bool SeemsLargeAt(Position position) const;
   uint64_t stored_bytes() const;
 
-  // If set, Append offers it each batch. It yields whether a landing stream has committed that.
-  std::function<Task<bool>(std::span<const Unpacked>)> land;
-
  private:
   struct Recent {
     RunPtr run;
@@ -95,7 +96,8 @@ class LogEntries {
   LogContext& context_;
   Directory& directory_;
   LogWriter* const writer_;  // Null if the log is read-only.
-  std::deque<Recent> recent_;
+  LandingPath* landing_path_ = nullptr;
+  std::deque<Recent> recent_;  // With no gap.
   Applied shown_;
   std::deque<Unpacked> unstored_;  // They follow the stored entries, and those being stored.
   Position queued_ = 0;

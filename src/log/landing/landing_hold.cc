@@ -48,6 +48,7 @@ void LandingHold::Obey(const Collect& request, Instant now) {
   if (!request.close && request.open_at == context_ && log.voided != request.grant) {
     log.open_for = request.term;
   }
+  HARBOR_CHECK(!log.open_for || (!request.close && log.voided != log.grant));
   FreeThrough(log, request.grant, request.stored);
   log.wants_owner = false;
   log.remind_interval = 1ms * request.remind_ms;
@@ -74,12 +75,15 @@ void LandingHold::FreeThrough(OfLog& log, GrantId grant, Position stored) {
     return true;
   });
   if (freed > 0 && log.pieces.empty()) --logs_with_pieces_;
+  HARBOR_CHECK(log.pieces.empty() == (log.raw_bytes == 0));
+  HARBOR_CHECK((logs_with_pieces_ == 0) == (bytes_ == 0));
 }
 
 Collected LandingHold::Answer(const Collect& request) const {
   Collected answer{context_, IsOpen(request.log, request.grant, request.term)};
   const OfLog& log = logs_.at(request.log);
   answer.is_void = log.voided == request.grant;
+  HARBOR_CHECK(!(answer.open && answer.is_void));
   for (const auto& [piece, record] : log.pieces) {
     if (piece.grant == request.grant && piece.chunk.last > request.shown) {
       answer.chunks.push_back(piece.chunk);

@@ -46,17 +46,19 @@ OwnGrant::OwnGrant(LogContext& context, Directory& directory, LogEntries& entrie
   if (!context.writable() || context.node->sender == nullptr) return;
   // What lands late under a former owner's grant must never join this owner's entries.
   HARBOR_CHECK(!grant().is_own());
-  entries.land = std::bind_front(&OwnGrant::Land, this);
+  entries.SetLandingPath(this);
   scope_.Spawn(Run());
   scope_.Spawn(FollowSender());
 }
 
-OwnGrant::~OwnGrant() { entries_.land = nullptr; }
+OwnGrant::~OwnGrant() { entries_.SetLandingPath(nullptr); }
 
-Task<bool> OwnGrant::Land(std::span<const Unpacked> batch) {
+Task<LandingPath::Outcome> OwnGrant::Offer(std::span<const Unpacked> batch) {
   if (!in_use_ && settled_ && !Wanted().empty()) Wake();
-  if (open_.empty() || directory_.rests() || !SuitsAStream(batch)) co_return false;
-  const GrantId under = in_use_.value();
+  if (open_.empty() || directory_.rests() || !SuitsAStream(batch)) co_return Outcome::kDeclined;
+  HARBOR_CHECK(in_use_ == grant().id && grant().is_own());
+  HARBOR_CHECK(std::ranges::all_of(open_, [this](LogId stream) { return grant().Names(stream); }));
+  const GrantId under = *in_use_;
   // It is one piece, so that any piece proves all entries before it committed.
   NewPiece piece{.piece = {.log = context_.claim.log(), .grant = under, .chunk = OneChunk(batch)},
                  .stored = entries_.stored()};
@@ -68,7 +70,9 @@ Task<bool> OwnGrant::Land(std::span<const Unpacked> batch) {
   context_.node->sender->SetHasManyLogs(context_.node->HasManyLogs());
   const Future<bool> landed = context_.node->sender->Send(std::move(piece), open_);
   const bool is_confirmed = co_await landed.Get();
-  co_return in_use_ == under && !directory_.rests() && is_confirmed;
+  HARBOR_CHECK(!in_use_ || in_use_ == grant().id);
+  const bool counts = in_use_ == under && !directory_.rests() && is_confirmed;
+  co_return counts ? Outcome::kLanded : Outcome::kUnconfirmed;
 }
 
 bool OwnGrant::SuitsAStream(std::span<const Unpacked> batch) const {
@@ -126,6 +130,7 @@ Task<> OwnGrant::Drop() {
   if (!grant().is_own()) co_return;
   StopUsing();
   co_await requests_.StoreAndDropGrant();
+  HARBOR_CHECK(!grant().is_own() && !in_use_ && open_.empty());
 }
 
 void OwnGrant::Remind(LogId stream) {
@@ -241,6 +246,7 @@ Task<> OwnGrant::Make(const Answers& answers) {
   }
   if (!made || grant()) co_return;
   co_await directory_.Commit({.grant = std::move(made)}).Get();
+  HARBOR_CHECK(grant().is_own() && !in_use_ && open_.empty());
   in_use_ = grant().id;
 }
 

@@ -13,9 +13,10 @@ namespace harbor {
 //  - A grant leaves the directory only once all that was shown under it is stored.
 //  - A stream is told to free only what is stored.
 //  - A grant is not used again at a stream that may have lost data since it was made.
-class OwnGrant {
+class OwnGrant final : private LandingPath {
  public:
-  // `turn` is held by whoever is adding to the log or changing who may.
+  // `turn` is held by whoever is adding to the log or changing who may. It is the landing path of
+  // `entries` for as long as it lives, if the log is writable and the node has a sender.
   OwnGrant(LogContext& context, Directory& directory, LogEntries& entries, GrantRequests& requests,
            Mutex& turn);
   ~OwnGrant();
@@ -32,7 +33,7 @@ class OwnGrant {
   using Answers = std::map<LogId, Collected>;
 
   const Grant& grant() const { return directory_.state().grant; }
-  Task<bool> Land(std::span<const Unpacked> batch);
+  Task<Outcome> Offer(std::span<const Unpacked> batch) override;
   bool SuitsAStream(std::span<const Unpacked> batch) const;
   bool NeedsCompany() const;
   std::span<const LogId> Wanted() const;
