@@ -680,6 +680,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [`PTTL` was about 110 ms short just after a site restarted](ttl-is-short-after-a-restart.md)
 - [Abandoned reads stopped all reads of a log](abandoned-reads-stop-all-reads.md)
 - [A backup followed the fork that `accept-loss` had given up](backup-follows-the-fork-of-an-accepted-loss.md)
+- [A date at the start of a chain was lost when the chain grew](backup-loses-its-first-date.md)
 - [Writes got `OOM` for ten minutes if a node died beside a full disk](dead-node-beside-a-full-disk-stops-writes.md)
 - [Deleted members did not count against a turn](deleted-members-are-not-counted.md)
 - [A deposed primary was promoted without `--force`](deposed-primary-needs-no-force.md)

@@ -22,4 +22,5 @@ A tester suspected that `prune` kept the fork and dropped the true chains. We co
 
 **Cost** About 40 bytes for each chain in each manifest, from level 3. For earlier chains, a restore after a loss reads the manifests of both forks.
 
-**Left** For such chains under clocks that were set back, `list` and the agent still go by dates. So `list` can show the fork's latest time, and a run at a standby that keeps the fork is not refused. A restore goes by dates if the given-up chain is damaged, or 0.4.0 accepted the loss.
+**In 0.5.0** The agent still went by dates for such chains, and so did a restore if a fork was damaged or 0.4.0 had accepted the loss. [Both now follow the trails](../old-data-in-doubt.md), and a damaged fork is refused.
+The same tests run on backups that are rewritten as level 2 and as 0.4.0 stored them. `list` can still give a given-up fork's time as the latest. That time can be restored, with the state that it had.

@@ -11,8 +11,9 @@
 Nothing in such a backup tells a filtered entry from a heartbeat, so a whole standby's chain can have the very same bytes. A restore is therefore refused wherever a chain got a promotion from the promoted cluster itself, unless something shows that cluster whole.
 That is its having given the chain's base, a round from it that is dated before the promotion, an agent's mark in the index, or the operator's `--unfiltered`. An agent stores its mark before the entries, so a kill leaves no doubt.
 
-Two corners remain, both of 0.4.0's runs. One was killed while it caught up from the filtered copy, before any log had reached the promotion. The other caught up in several rounds, with a clock so slow that those are dated before the promotion. The two `OpenBug.AChainThatWentOnFromAFilteredCopy*` tests show them.
+Two corners remained in 0.4.1, both of 0.4.0's runs. One was killed while it caught up from the filtered copy, before any log had reached the promotion. The other caught up in several rounds, with a clock so slow that those are dated before the promotion.
+0.5.0 looks for no promotion and trusts no date. It [doubts every change of source](../old-data-in-doubt.md) below level 3.
 
-**Test** `CoveredWrites.NoChainGoesOnFromAFilteredCopyThatIsPromoted` and the three `CoveredWrites.AChainThat...` tests.
+**Test** `CoveredWrites.NoChainGoesOnFromAFilteredCopyThatIsPromoted` and the `CoveredWrites.AChainThat...` tests, of which the two for those corners were expected to fail before.
 
 **Cost** One more call for each log and run. If 0.4.0 took a backup from the primary and went on only at the promoted standby, a restore needs one run of the agent, or `--unfiltered`, even if that standby had no filter.

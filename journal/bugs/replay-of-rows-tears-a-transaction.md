@@ -9,7 +9,8 @@
 **Fix** All that a trimmed log tells of one slot is joined into one write, which has the last effect on each row. Such a write can now also change a stream into another type, or reuse its ids. New exports mark those lines. In one from 0.4.0, a row that no entry amends shows that the log was trimmed.
 
 That sign is missing if later entries wrote every key of the trimmed transaction. Such an export is the same as one whose first positions were heartbeats. So new exports mark every entry, and in an unmarked log whose entries do not begin at the fork, a write that is left out blocks its slot. `--untrimmed` turns that off.
-Those writes are not joined, because 0.4.0 may have replayed some under their own marks. So a client's write during the command can still stop such a slot halfway.
+0.4.1 did not join those writes, because 0.4.0 may have replayed some under their own marks. So a client's write during the command could still stop such a slot halfway.
+0.5.0 joins them, and lists the rest of a slot that was begun as `begun`. `Replays.TearNoSlotOfAnOldExportWheneverAClientWrites` tests that.
 
 A model that tested the first fix found three more bugs. A key that both sites had written or deleted has no row, so its conflict was missed: now any write to the same slot is one.
 At first only the same hash tag counted, since a busy primary leaves no slot unwritten. That still tore a transaction over two tags. Only the operator knows if there are any, so that rule now needs `--one-tag`.

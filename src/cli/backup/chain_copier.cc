@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "cli/backup/trail.h"
 #include "core/base/checksum.h"
 #include "log/format/step_back.h"
 
@@ -208,19 +209,27 @@ Task<> ChainCopier::RequireNotOutranked(LogId log) {
   if (!read.Is(Fault::kNotFound)) *read;
 }
 
+Task<Chain> ChainCopier::Dated(LogId log, Chain chain) {
+  if (chain.dating) co_return chain;
+  co_await writer_.Save();
+  Transfer unseen;
+  auto trails = co_await FollowEach(writer_.store(), BackupContents(), {{log, chain}}, unseen);
+  co_return trails[0].ok() ? trails[0]->chain : chain;
+}
+
 Task<bool> ChainCopier::EndIfGivenUp(LogId log, Chain chain) {
   auto copy = co_await Read(DescribeLog{log});
   if (!copy->whole) co_return false;
-  if (WasGivenUp(chain, copy->history, copy->end)) {
+  const Chain own = EndingAt(copy->history.TimesAt(copy->end.position), copy->end);
+  const bool has_forked = own.reign == chain.reign && own.end.position >= chain.end.position &&
+                          !copy->history.Has(chain.end.position, chain.end.term);
+  const Chain dated = has_forked ? co_await Dated(log, chain) : chain;
+  if (WasGivenUp(dated, copy->history, copy->end)) {
     if (chain.stage == Stage::kEnded) co_return true;
     End(log, chain, {Fault::kNotFound, fmt::format("log {}: entries were given up", Raw(log))});
     co_return true;
   }
-  const Chain own = EndingAt(copy->history.TimesAt(copy->end.position), copy->end);
-  const bool has_forked = own.end.position >= chain.end.position &&
-                          !copy->history.Has(chain.end.position, chain.end.term);
-  if (has_forked && copy->settings.TakesEntries() && own.reign == chain.reign &&
-      own.EndsBefore(chain)) {
+  if (has_forked && copy->settings.TakesEntries() && own.EndsBefore(dated)) {
     Fail(Fault::kRefused,
          "log {}: the backup has entries from after a loss that this copy lacks; rejoin it",
          Raw(log));
@@ -238,8 +247,10 @@ Task<bool> ChainCopier::Judge(LogId log, Chain chain, const LogDescription& copy
     co_await writer_.NoteWidening({log, chain.began}, widening->at);
     co_return true;
   }
-  if (copy.origin.filter.Covers(chain.base.filter) &&
-      ReignOf(copy.history.TimesAt(start)) != chain.reign) {
+  if (chain.dating || !copy.origin.filter.Covers(chain.base.filter)) co_return false;
+  // A seed has replaced whatever the cluster held before it.
+  co_await writer_.NoteWhole({log, chain.began}, copy.seed.ready_at);
+  if (ReignOf(copy.history.TimesAt(start)) != chain.reign) {
     co_await writer_.NoteChecked({log, chain.began}, chain.reign);
   }
   co_return false;

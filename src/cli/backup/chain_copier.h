@@ -33,6 +33,8 @@ class ChainCopier {
   template <class Request>
   Task<Result<typename Request::Reply>> Read(Request request);
   Task<> RequireNotOutranked(LogId log);
+  // With a dating, unless it has none and is damaged.
+  Task<Chain> Dated(LogId log, Chain chain);
   // Ends the chain if its last entries were given up. Throws if this copy's were.
   Task<bool> EndIfGivenUp(LogId log, Chain chain);
   // Records whether the chain went on from a filtered copy, if this copy can tell. True if it did.

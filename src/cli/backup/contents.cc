@@ -231,6 +231,7 @@ Task<BackupContents> ReadContents(ObjectStore& store) {
   BackupIndex index = co_await ReadIndex(store);
   BackupContents contents{.widenings = std::move(index.widenings),
                           .checked = std::move(index.checked),
+                          .whole = std::move(index.whole),
                           .broken = std::move(index.broken),
                           .renounced = std::move(index.renounced)};
   for (const RoundId& round : std::views::keys(index.sealed)) {

@@ -13,6 +13,7 @@ struct BackupContents {
   std::set<RoundId> rounds;           // All that have a manifest or a seal, unless pruned.
   Widenings widenings;
   CheckedReigns checked;
+  WholeCopies whole;
   std::set<ChainId> broken;      // As in the index.
   std::set<uint64_t> renounced;  // Likewise.
   bool has_one_witness = true;   // The chains are as one agent of all logs saw them.

@@ -17,6 +17,8 @@ Task<BackupIndex> ReadIndex(ObjectStore& store) {
   static const std::regex kSeal(R"([^.]+\.(\d{1,19})((?:\.\d{1,19})*)\.seal)");
   static const std::regex kBreak(R"([^.]+\.(\d{1,5})\.[0-9a-f]{16}\.broken)");
   static const std::regex kCheck(R"([^.]+\.(\d{1,5})\.([0-9a-f]{16})\.[0-9a-f]{16}\.checked)");
+  static const std::regex kWhole(
+      R"([^.]+\.(\d{1,5})\.([0-9a-f]{16})\.(\d{1,19})\.[0-9a-f]{16}\.whole)");
   static const std::regex kRenounced(R"(\w+/reign\.([0-9a-f]{16})\.[0-9a-f]{16}\.renounced)");
   BackupIndex index;
   for (const auto& [name, size] : co_await store.List(kIndexFolder)) {
@@ -37,6 +39,11 @@ Task<BackupIndex> ReadIndex(ObjectStore& store) {
     } else if (std::regex_match(name, part, kCheck)) {
       index.checked.emplace(ChainId{static_cast<LogId>(std::stoul(part[1])), *round},
                             std::stoull(part[2], nullptr, 16));
+    } else if (std::regex_match(name, part, kWhole)) {
+      auto& copies = index.whole[{static_cast<LogId>(std::stoul(part[1])), *round}];
+      Position& from =
+          copies.try_emplace(std::stoull(part[2], nullptr, 16), UINT64_MAX).first->second;
+      from = std::min<Position>(from, std::stoull(part[3]));
     } else if (std::regex_match(name, part, kWidening)) {
       const ChainId chain{static_cast<LogId>(std::stoul(part[1])), *round};
       Position& at = index.widenings.try_emplace(chain, UINT64_MAX).first->second;
@@ -45,6 +52,8 @@ Task<BackupIndex> ReadIndex(ObjectStore& store) {
   }
   co_return index;
 }
+
+uint64_t ClusterSum(const std::string& name) { return ShortSha256(name); }
 
 RoundSum SumOf(const BackupManifest& manifest, uint64_t manifest_bytes) {
   RoundSum sum{manifest_bytes};
@@ -88,6 +97,13 @@ Task<> StoreCheck(ObjectStore& store, ChainId chain, uint64_t stamp) {
   const auto& [log, began] = chain;
   return store.Put(fmt::format("{}/{}.{}.{:016x}.{:016x}.checked", kIndexFolder, RoundText(began),
                                Raw(log), stamp, Random()),
+                   "");
+}
+
+Task<> StoreWholeCopy(ObjectStore& store, ChainId chain, uint64_t cluster_sum, Position from) {
+  const auto& [log, began] = chain;
+  return store.Put(fmt::format("{}/{}.{}.{:016x}.{}.{:016x}.whole", kIndexFolder, RoundText(began),
+                               Raw(log), cluster_sum, from, Random()),
                    "");
 }
 

@@ -22,6 +22,13 @@ using Widenings = std::map<ChainId, Position>;
 // copy, and found no widening, records the stamp of the reign that the chain had reached.
 using CheckedReigns = std::set<std::pair<ChainId, uint64_t>>;
 
+// Likewise, for the ClusterSum of the copy that it asked, the position from which that had all of
+// the chain's keys.
+using WholeCopies = std::map<ChainId, std::map<uint64_t, Position>>;
+
+// Stands for a cluster's name in an object's.
+uint64_t ClusterSum(const std::string& name);
+
 // What a listing of a round must show.
 struct RoundSum {
   uint64_t bytes = 0;  // Of its manifest and its packs. With 0, only the manifest tells.
@@ -35,6 +42,7 @@ struct BackupIndex {
   std::map<RoundId, RoundSum> sealed;
   Widenings widenings;
   CheckedReigns checked;
+  WholeCopies whole;
   std::set<ChainId> broken;      // An agent has found that the store lost something of these.
   std::set<uint64_t> renounced;  // The stamps of reigns that their cluster has given up.
 };
@@ -47,6 +55,7 @@ Task<> StoreRenunciation(ObjectStore& store, uint64_t stamp);
 Task<> StoreBreak(ObjectStore& store, ChainId chain);
 Task<> StoreWidening(ObjectStore& store, ChainId chain, Position at);
 Task<> StoreCheck(ObjectStore& store, ChainId chain, uint64_t stamp);
+Task<> StoreWholeCopy(ObjectStore& store, ChainId chain, uint64_t cluster_sum, Position from);
 
 // Names the backup's hold on a cluster. Gives the backup an id, if it has none.
 Task<uint64_t> HoldOf(ObjectStore& store);

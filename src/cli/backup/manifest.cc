@@ -4,6 +4,7 @@
 
 #include "cli/objects/sha256.h"
 #include "log/format/step_back.h"
+#include "log/format/unnamed_losses.h"
 
 namespace harbor {
 namespace {
@@ -113,7 +114,7 @@ bool WasGivenUp(const Chain& chain, const History& history, Applied last) {
   const Chain now = EndingAt(history.TimesAt(last.position), last);
   const auto follows_loss = [&](const Term& term) {
     return term.first <= std::min(chain.end.position, last.position) &&
-           history.HasLossAfter(term.first - 1);
+           (history.HasLossAfter(term.first - 1) || MayHideLossAfter(history, term.first - 1));
   };
   return now.reign == chain.reign && chain.EndsBefore(now) &&
          !history.Has(chain.end.position, chain.end.term) &&

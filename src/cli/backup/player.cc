@@ -3,6 +3,7 @@
 #include "core/runtime/backoff.h"
 #include "core/runtime/promise.h"
 #include "log/format/date_cuts.h"
+#include "log/format/unnamed_losses.h"
 
 namespace harbor {
 namespace {
@@ -55,7 +56,7 @@ class Player {
         route_{trail.log, kBackupAsSource, restoring.id},
         history_(trail.history) {
     for (Term& term : history_.terms) {
-      term.id = IdLike(term.id, Mix(Raw(term.id) ^ Raw(restoring.id)));
+      term.id = IdThatTellsTheSame(term.id, Mix(Raw(term.id) ^ Raw(restoring.id)));
       LearnLengths(term.gaps, trail.history.terms.back().gaps);
       term.founder = restoring.id;
       term.tags = {kBackupAsSource};

@@ -22,50 +22,81 @@ Position ExactThrough(const Trail& trail, Position widened_at, const RoundSource
   return trail.Before(first - trail.entries.begin()).position;
 }
 
-// `entries[part]` begins the reign of the cluster that it was read from.
-std::optional<Trail::Doubt> DoubtOfPromotion(const Trail& trail, size_t part,
-                                             const RoundSources& sources) {
-  const std::string& cluster = sources.at(trail.entries[part].round);
-  const auto is_from_it = [&](const StoredPart& one) { return sources.at(one.round) == cluster; };
-  const Applied before = trail.Before(part);
-  const WallMs before_ms = trail.history.TimesAt(before.position).DateOf(before.time_ms);
-  const auto is_earlier = [&](RoundId round) { return std::cmp_less(round.stamp, before_ms); };
-  for (; part > 0 && is_from_it(trail.entries[part - 1]); --part) {
-    // Until its promotion a filtered copy refused the chain. A stamp tells when a round began.
-    const RoundId& round = trail.entries[part - 1].round;
-    const RoundId& next = trail.entries[part].round;
-    if (next != round && is_earlier(next.run == round.run ? next : round)) return std::nullopt;
+// For each cluster that an agent has checked, the position from which it had the chain's keys.
+std::map<uint64_t, Position> ShownWhole(const Trail& trail, const BackupContents& contents,
+                                        const RoundSources& sources) {
+  const ChainId chain{trail.log, trail.chain.began};
+  std::map<uint64_t, Position> whole;
+  if (const auto own = contents.whole.find(chain); own != contents.whole.end()) whole = own->second;
+  whole[ClusterSum(sources.at(trail.rows.front().round))] = 0;
+  // A copy inherits the widenings of all who were promoted before it.
+  bool is_checked = false;
+  for (size_t part = trail.entries.size(); part-- > 0;) {
+    const Position before = trail.Before(part).position;
+    const Term& term = trail.history.TimesAt(before + 1);
+    if (ReignOf(term) == ReignOf(trail.history.TimesAt(before))) continue;
+    is_checked |= contents.checked.contains({chain, term.stamp});
+    if (is_checked) whole[ClusterSum(sources.at(trail.entries[part].round))] = 0;
   }
-  if (part == 0 && std::ranges::all_of(trail.rows, is_from_it)) return std::nullopt;
-  return Trail::Doubt{trail.Before(part).position, cluster};
+  return whole;
+}
+
+std::optional<Trail::Doubt> FirstDoubt(const Trail& trail, const BackupContents& contents,
+                                       const RoundSources& sources) {
+  if (trail.rows.front().level >= FormatLevel::kSafeguards) return std::nullopt;
+  const std::map<uint64_t, Position> whole = ShownWhole(trail, contents, sources);
+  const auto is_doubted = [&](const StoredPart& part, Position after) {
+    if (part.level >= FormatLevel::kSafeguards) return false;
+    if (sources.Led(part.round, ReignOf(trail.history.TimesAt(after)))) return false;
+    const auto shown = whole.find(ClusterSum(sources.at(part.round)));
+    return shown == whole.end() || after < shown->second;
+  };
+  for (const StoredPart& part : trail.rows) {
+    if (is_doubted(part, trail.Before(0).position)) return Trail::Doubt{0, sources.at(part.round)};
+  }
+  for (size_t i = 0; i < trail.entries.size(); ++i) {
+    const StoredPart& part = trail.entries[i];
+    const Position after = trail.Before(i).position;
+    if (is_doubted(part, after)) return Trail::Doubt{after, sources.at(part.round)};
+  }
+  return std::nullopt;
 }
 
 }  // namespace
+
+void RoundSources::Note(const BackupManifest& manifest) {
+  names_[manifest.round] = manifest.source.name;
+  std::vector<Reign>& reigns = reigns_[manifest.source.name];
+  // The terms of a base are tagged as from no cluster.
+  const auto is_cluster = [](ClusterId tag) { return tag != ClusterId{}; };
+  for (const ChainLink& link : std::views::values(manifest.links)) {
+    for (const Term& term : link.terms) {
+      if (std::ranges::any_of(term.tags, is_cluster) || Led(manifest.round, ReignOf(term)))
+        continue;
+      reigns.push_back(ReignOf(term));
+    }
+  }
+}
+
+bool RoundSources::Led(const RoundId& round, const Reign& reign) const {
+  return std::ranges::count(reigns_.at(at(round)), reign) > 0;
+}
 
 void JudgePromotions(Trail& trail, const BackupContents& contents, const RoundSources& sources) {
   const ChainId chain{trail.log, trail.chain.began};
   if (const auto widening = contents.widenings.find(chain); widening != contents.widenings.end()) {
     trail.exact_through = ExactThrough(trail, widening->second, sources);
   }
-  for (size_t part = trail.entries.size(); part-- > 0;) {
-    const Position before = trail.Before(part).position;
-    const Term& term = trail.history.TimesAt(before + 1);
-    if (ReignOf(term) == ReignOf(trail.history.TimesAt(before))) continue;
-    if (contents.checked.contains({chain, term.stamp})) return;
-    // A filtered copy ships the first entry of its reign to no cluster that has more keys.
-    if (!term.tags.empty()) continue;
-    if (auto doubt = DoubtOfPromotion(trail, part, sources)) trail.doubt = std::move(doubt);
-  }
+  trail.doubt = FirstDoubt(trail, contents, sources);
 }
 
 std::optional<std::string> DoubtAbout(const Trail& trail, Position position) {
   if (!trail.doubt || position <= trail.doubt->after) return std::nullopt;
   return fmt::format(
-      "the backup went on from {0} after its promotion, and does not show whether {0} had a filter "
-      "until then. Run `harbor backup run` once, which finds out. If {0} is gone and had no "
-      "filter, "
-      "restore with --unfiltered",
-      trail.doubt->cluster);
+      "the chain of log {1} that began with {2} went on from {0} before level 3, and does not show "
+      "whether {0} had a filter. If it had none, run `harbor backup run` there once, or restore "
+      "with --unfiltered",
+      trail.doubt->cluster, Raw(trail.log), ManifestName(trail.chain.began));
 }
 
 }  // namespace harbor

@@ -81,6 +81,9 @@ class Restorer {
     if (const auto doubt = found.Doubt(); doubt && !options_.unfiltered) {
       throw Error(Fault::kRefused, *doubt);
     }
+    if (found.doubt_of_loss && !options_.no_loss) {
+      throw Error(Fault::kRefused, *found.doubt_of_loss);
+    }
     if (options_.time.age) found.point.age_ms = *options_.time.age / 1ms;
     for (RestorePoint::Log& log : found.point.logs) {
       if (before.level < FormatLevel::kSafeguards) log.time_ms.reset();

@@ -14,7 +14,8 @@ struct BackupRestoreOptions {
   PastTime time;  // An age is by this machine's clock.
   bool ends = false;
   std::optional<LogRange> logs;
-  bool unfiltered = false;  // The operator knows that no cluster that was promoted had a filter.
+  bool unfiltered = false;  // The operator knows that no cluster that was read had a filter.
+  bool no_loss = false;     // Likewise, that no loss was accepted at that time.
 };
 
 struct BackupRestored {

@@ -3,9 +3,11 @@
 #include <ranges>
 
 #include "cli/backup/default_point.h"
+#include "cli/backup/forks.h"
 #include "cli/backup/promotions.h"
 #include "log/format/date_cuts.h"
 #include "log/format/step_back.h"
+#include "log/format/unnamed_losses.h"
 
 namespace harbor {
 namespace {
@@ -24,8 +26,22 @@ class StoredLogs {
   }
 
   Task<LogCut> Answer(CutLog request) {
-    if (request.by == CutLog::By::kDate) return AtDate(request.log, request.ms);
-    return CutTrail(store_, *chosen_.at(request.log), {request.ms});
+    LogCut cut = co_await (request.by == CutLog::By::kDate
+                               ? AtDate(request.log, request.ms)
+                               : CutTrail(store_, *chosen_.at(request.log), {request.ms}));
+    co_return last_cuts_[request.log] = std::move(cut);
+  }
+
+  // Of the last answers. A cluster reached kSafeguards only once its primary named losses.
+  std::optional<std::string> DoubtOfLoss() const {
+    for (const auto& [log, trail] : chosen_) {
+      if (trail->rows.front().level >= FormatLevel::kSafeguards) continue;
+      if (const auto doubt = DoubtOfLossAt(trail->history, last_cuts_.at(log))) {
+        return fmt::format("log {}: {}. If `accept-loss` was not run then, add --no-loss", Raw(log),
+                           *doubt);
+      }
+    }
+    return std::nullopt;
   }
 
   Trail TakeChosen(LogId log) { return std::move(*chosen_.at(log)); }
@@ -50,6 +66,7 @@ class StoredLogs {
   ObjectStore& store_;
   std::map<LogId, std::vector<Trail>> candidates_;
   std::map<LogId, Trail*> chosen_;
+  std::map<LogId, LogCut> last_cuts_;
 };
 
 void AddLog(FoundPoint& found, Trail trail, LogPoint end, WallMs time_ms) {
@@ -99,7 +116,7 @@ Task<FoundPoint> AtDate(ObjectStore& store, const BackupContents& contents, Wall
   StoredLogs logs(store, co_await FollowTrails(store, contents, std::move(trails), progress));
   const PastMoment moment =
       co_await FindMomentAmong(source.logs, std::bind_front(&StoredLogs::Answer, &logs), {date_ms});
-  FoundPoint found{{source, date_ms}};
+  FoundPoint found{.point = {source, date_ms}, .doubt_of_loss = logs.DoubtOfLoss()};
   for (uint32_t log = 0; log < source.logs; ++log) {
     AddLog(found, logs.TakeChosen(LogId{log}), moment.points[log], moment.log_times_ms[log]);
   }
@@ -158,26 +175,6 @@ Task<BackupContents> WithEarlierBases(ObjectStore& store, BackupContents content
   co_return contents;
 }
 
-// Chains that began before kSafeguards store only dates, and clocks may be set back across a loss.
-// Their trails tell when they were written.
-Task<BackupContents> WithForksDated(ObjectStore& store, BackupContents contents,
-                                    Transfer& progress) {
-  std::vector<Trail> forks = TrailsOf(contents.chains);
-  std::erase_if(forks, [&contents](const Trail& one) {
-    return one.chain.dating || one.chain.reign != contents.Furthest(one.log)->reign ||
-           std::ranges::none_of(std::views::values(contents.chains.at(one.log)),
-                                std::bind_front(MayBeForks, std::cref(one.chain)));
-  });
-  if (forks.empty()) co_return contents;
-  auto trails = co_await Try(FollowTrails(store, contents, std::move(forks), progress));
-  // The chain that a restore needs may still be sound.
-  if (trails.Is(Fault::kCorrupt)) co_return contents;
-  for (const Trail& trail : *trails) {
-    contents.chains.at(trail.log).at(trail.chain.began) = trail.chain;
-  }
-  co_return contents;
-}
-
 // A lagging standby may have given the new base, which then never overtakes the broken chain.
 BackupContents WithoutReplacedBreaks(BackupContents contents) {
   for (const auto& [log, began] : contents.broken) {
@@ -226,11 +223,9 @@ Task<FoundPoint> FindRestorePoint(ObjectStore& store, const BackupContents& cont
     dated = co_await WithEarlierBases(store, std::move(dated), *wish.date_ms);
     co_return co_await AtDate(store, dated, *wish.date_ms, progress);
   }
-  const BackupContents ordered = co_await WithForksDated(store, contents, progress);
-  if (wish.ends) {
-    const BackupContents sound = WithoutReplacedBreaks(ordered);
-    co_return AtEnds(source, co_await FollowFurthest(store, sound, progress));
-  }
+  const BackupContents ordered = co_await WithForksOrdered(
+      store, wish.ends ? WithoutReplacedBreaks(contents) : contents, progress);
+  if (wish.ends) co_return AtEnds(source, co_await FollowFurthest(store, ordered, progress));
   DefaultPoint latest = co_await FindDefaultPoint(store, ordered, progress);
   if (latest.cuts.empty()) co_return AtEnds(source, std::move(latest.trails));
   FoundPoint found{{source, latest.cuts[0].date_ms()}};

@@ -40,6 +40,8 @@ struct FoundPoint {
   RestorePoint point;
   std::vector<Trail> trails;         // By log.
   std::vector<WallMs> log_times_ms;  // Likewise: its own time at the point's date.
+  // For a date that was asked for, as in log/format/unnamed_losses.h.
+  std::optional<std::string> doubt_of_loss;
 
   // Why it may be a state that never existed, as in cli/backup/promotions.h.
   std::optional<std::string> Doubt() const;

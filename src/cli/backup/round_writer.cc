@@ -63,6 +63,13 @@ Task<> RoundWriter::NoteChecked(ChainId chain, Reign reign) {
   checked_.emplace(chain, reign.stamp);
 }
 
+Task<> RoundWriter::NoteWhole(ChainId chain, Position from) {
+  const uint64_t cluster = ClusterSum(source().name);
+  if (whole_[chain].contains(cluster)) co_return;
+  co_await StoreWholeCopy(store_, chain, cluster, from);
+  whole_[chain][cluster] = from;
+}
+
 void RoundWriter::SendPack() {
   scope_.Spawn(Upload(round().stamp, PackName(round(), packs_++), std::exchange(pack_, {})));
 }
@@ -131,6 +138,7 @@ void RoundWriter::Learn(const BackupContents& news) {
   DropPruned(chains_, news.horizons);
   widenings_.insert(news.widenings.begin(), news.widenings.end());
   checked_.insert(news.checked.begin(), news.checked.end());
+  whole_.insert(news.whole.begin(), news.whole.end());
   broken_.insert(news.broken.begin(), news.broken.end());
   open_.covers.clear();
   for (const RoundId& other : news.rounds) {

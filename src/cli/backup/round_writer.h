@@ -37,6 +37,8 @@ class RoundWriter {
   Task<> NoteWidening(ChainId chain, Position at);
   // Likewise for the CheckedReigns.
   Task<> NoteChecked(ChainId chain, Reign reign);
+  // Likewise for the WholeCopies, of the cluster that is read.
+  Task<> NoteWhole(ChainId chain, Position from);
 
   // Ends the round, and yields the chains that the store then has.
   Task<Chains> Save();
@@ -60,6 +62,7 @@ class RoundWriter {
   Chains chains_;
   Widenings widenings_;
   CheckedReigns checked_;
+  WholeCopies whole_;
   BackupManifest open_;  // Without its chains.
   bool has_changed_ = false;
   Bytes pack_;

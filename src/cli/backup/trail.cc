@@ -34,12 +34,32 @@ std::vector<RoundId> WithLikelyNext(const RoundId& round, const std::set<RoundId
   return rounds;
 }
 
-// The trail's lists are backwards until it is finished.
-void Prepend(Trail& trail, const RoundId& round, const ChainLink& link) {
+// Yields the round before. The trail's lists are backwards until it is finished.
+std::optional<RoundId> Prepend(Trail& trail, const BackupManifest& manifest) {
+  const RoundId& round = manifest.round;
+  const auto found = manifest.links.find({trail.log, trail.chain.began});
+  const auto own = manifest.chains.find(trail.log);
+  if (found == manifest.links.end() || found->second.previous >= round ||
+      own == manifest.chains.end() || !own->second.contains(trail.chain.began)) {
+    FailAsDamaged(ManifestName(round), "lacks a link of a chain");
+  }
+  const ChainLink& link = found->second;
+  const FormatLevel level = own->second.at(trail.chain.began).level;
   for (const PartPlace& place : link.parts | std::views::reverse) {
-    (place.last.position == 0 ? trail.rows : trail.entries).push_back({round, place});
+    (place.last.position == 0 ? trail.rows : trail.entries).push_back({round, place, level});
   }
   trail.history.terms.insert(trail.history.terms.end(), link.terms.rbegin(), link.terms.rend());
+  return link.previous;
+}
+
+// Keeps the damage that `step` meets.
+void NoteDamage(std::optional<Error>& damage, const std::function<void()>& step) {
+  try {
+    step();
+  } catch (const Error& error) {
+    if (error.fault() != Fault::kCorrupt) throw;
+    damage = error;
+  }
 }
 
 void Finish(Trail& trail) {
@@ -77,16 +97,17 @@ std::vector<Trail> TrailsOf(const Chains& chains, LogRange logs) {
   return trails;
 }
 
-Task<std::vector<Trail>> FollowTrails(ObjectStore& store, const BackupContents& contents,
-                                      std::vector<Trail> trails, Transfer& progress) {
-  std::map<RoundId, std::vector<Trail*>> waiting;
+Task<std::vector<Result<Trail>>> FollowEach(ObjectStore& store, const BackupContents& contents,
+                                            std::vector<Trail> trails, Transfer& progress) {
+  std::map<RoundId, std::vector<size_t>> waiting;
+  std::vector<std::optional<Error>> damage(trails.size());
   RoundSources sources;
   LogRange logs{UINT32_MAX, 0};
   RoundId oldest{UINT64_MAX};
-  for (Trail& trail : trails) {
-    waiting[trail.chain.latest].push_back(&trail);
-    logs = {std::min(logs.first, Raw(trail.log)), std::max(logs.last, Raw(trail.log))};
-    oldest = std::min(oldest, trail.chain.began);
+  for (size_t i = 0; i < trails.size(); ++i) {
+    waiting[trails[i].chain.latest].push_back(i);
+    logs = {std::min(logs.first, Raw(trails[i].log)), std::max(logs.last, Raw(trails[i].log))};
+    oldest = std::min(oldest, trails[i].chain.began);
   }
   const auto count = progress.Count("manifests", contents.rounds.size());
   for (size_t done = 0; !waiting.empty(); count(done)) {
@@ -96,23 +117,36 @@ Task<std::vector<Trail>> FollowTrails(ObjectStore& store, const BackupContents& 
     for (size_t i = 0; i < rounds.size(); ++i, ++done) {
       const auto here = waiting.extract(rounds[i]);
       if (!here) continue;
-      sources[rounds[i]] = manifests[i]->source.name;
-      for (Trail* trail : here.mapped()) {
-        const auto link = manifests[i]->links.find({trail->log, trail->chain.began});
-        if (link == manifests[i]->links.end() || link->second.previous >= rounds[i]) {
-          FailAsDamaged(ManifestName(rounds[i]), "lacks a link of a chain");
-        }
-        Prepend(*trail, rounds[i], link->second);
-        if (const auto& previous = link->second.previous) waiting[*previous].push_back(trail);
+      if (manifests[i].ok()) sources.Note(*manifests[i]);
+      for (const size_t own : here.mapped()) {
+        NoteDamage(damage[own], [&] {
+          if (auto previous = Prepend(trails[own], *manifests[i]))
+            waiting[*previous].push_back(own);
+        });
       }
     }
   }
-  for (Trail& trail : trails) {
-    Finish(trail);
-    trail.source = sources.at(trail.chain.latest);
-    JudgePromotions(trail, contents, sources);
+  std::vector<Result<Trail>> followed;
+  for (size_t i = 0; i < trails.size(); ++i) {
+    if (!damage[i]) NoteDamage(damage[i], [&] { Finish(trails[i]); });
+    if (damage[i]) {
+      followed.emplace_back(*damage[i]);
+      continue;
+    }
+    trails[i].source = sources.at(trails[i].chain.latest);
+    JudgePromotions(trails[i], contents, sources);
+    followed.emplace_back(std::move(trails[i]));
   }
-  co_return trails;
+  co_return followed;
+}
+
+Task<std::vector<Trail>> FollowTrails(ObjectStore& store, const BackupContents& contents,
+                                      std::vector<Trail> trails, Transfer& progress) {
+  std::vector<Trail> followed;
+  for (Result<Trail>& trail : co_await FollowEach(store, contents, std::move(trails), progress)) {
+    followed.push_back(std::move(*trail));
+  }
+  co_return followed;
 }
 
 Task<std::vector<Trail>> FollowFurthest(ObjectStore& store, const BackupContents& contents,

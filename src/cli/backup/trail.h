@@ -11,6 +11,7 @@ namespace harbor {
 struct StoredPart {
   RoundId round;
   PartPlace place;
+  FormatLevel level{};  // Of its chain by then. Below kSafeguards, 0.4.0 may have given it.
 
   std::string object() const { return PackName(round, place.pack); }
 };
@@ -24,7 +25,7 @@ struct Trail {
   std::vector<StoredPart> entries;
   std::string source;                   // The cluster that its last part came from.
   Position exact_through = UINT64_MAX;  // Less only if it is among the Widenings.
-  // After this position it came from a cluster that was promoted, and may have been filtered.
+  // After this position it came from another cluster, which may have been a filtered copy.
   struct Doubt {
     Position after = 0;
     std::string cluster;
@@ -50,6 +51,10 @@ std::vector<Trail> TrailsOf(const Chains& chains, LogRange logs = {0, UINT32_MAX
 // Fills in trails that have only their logs and chains. It reads each manifest once.
 Task<std::vector<Trail>> FollowTrails(ObjectStore& store, const BackupContents& contents,
                                       std::vector<Trail> trails, Transfer& progress);
+
+// The same, but only the trails that meet damage fail.
+Task<std::vector<Result<Trail>>> FollowEach(ObjectStore& store, const BackupContents& contents,
+                                            std::vector<Trail> trails, Transfer& progress);
 
 // The furthest chain of each log, which must have one.
 Task<std::vector<Trail>> FollowFurthest(ObjectStore& store, const BackupContents& contents,

@@ -55,12 +55,11 @@ class LogReplay {
                "line {} has a key that is not in log {} of {}, so it is another cluster's",
                writes_[i].lines.front(), Raw(log.id), primary.name());
         }
-        if (log.may_be_trimmed) by_group_[GroupOf(key)].push_back(i);
+        if (log.is_joined()) by_group_[GroupOf(key)].push_back(i);
         KeyWrites& of_key = keys_[key];
         of_key.writes.push_back(i);
         of_key.has_rows = writes_[i].is_rows;
       }
-      if (log.may_be_trimmed) tied_[SlotOf(writes_[i].effects.at(0).key)].push_back(i);
       marks_.push_back(MarkOf(writes_[i], log.fork.value_or(LogPoint())));
       by_mark_[marks_.back()] = i;
     }
@@ -159,7 +158,7 @@ class LogReplay {
     DateByFork(writes_, dating_);
     borrowers_ = ProlongDeadlines(writes_, -at_fork.Date());
     ListChanges request{log_.id, {*log_.fork}, *held};
-    if (log_.may_be_trimmed) {
+    if (log_.is_joined()) {
       ListChanges of_clients = request;
       of_clients.skips_expiries = true;
       all_keys_.emplace(primary_, primary_, of_clients,
@@ -218,11 +217,6 @@ class LogReplay {
         Withhold(borrowed.write, Fate::kBlocked);
       }
       for (const ExportedEffect& effect : writes_[index].effects) {
-        if (const auto slot = tied_.extract(SlotOf(effect.key))) {
-          for (const size_t other : slot.mapped()) {
-            Withhold(other, Fate::kBlocked);
-          }
-        }
         // A key has rows if its entries do not tell all, so neither is right without the other.
         auto& [writes, has_rows, is_taken] = keys_.at(effect.key);
         for (; !writes.empty() && (has_rows || writes.back() >= index); writes.pop_back()) {
@@ -272,7 +266,6 @@ class LogReplay {
   // These two are by write.
   std::vector<Bytes> marks_;
   std::vector<std::vector<BorrowedDeadline>> borrowers_;  // As ProlongDeadlines yields them.
-  std::map<uint16_t, std::vector<size_t>> tied_;  // By slot, writes that stand or fall together.
   std::vector<size_t> conflicting_;
   std::vector<size_t> newly_withheld_;
   Dating dating_;
@@ -288,7 +281,7 @@ class JoinedLog {
       : original_(original),
         log_{.id = original.id,
              .fork = original.fork,
-             .may_be_trimmed = true,
+             .is_trimmed = true,
              .keeps_to_tags = original.keeps_to_tags} {
     for (SlotWrite& write : JoinBySlot(original.writes)) {
       log_.writes.push_back(std::move(write.whole));
@@ -301,9 +294,13 @@ class JoinedLog {
   void PassOnFates() {
     for (size_t i = 0; i < parts_.size(); ++i) {
       const auto is_withheld = [this](size_t part) { return original_.writes[part].is_withheld(); };
+      const auto is_there = [this](size_t part) { return original_.writes[part].is_there(); };
       const bool is_blocked = std::ranges::any_of(parts_[i], is_withheld);
+      const bool is_begun =
+          log_.writes[i].is_withheld() && std::ranges::any_of(parts_[i], is_there);
       for (const size_t part : parts_[i]) {
         Fate& fate = original_.writes[part].fate;
+        if (fate == Fate::kPlanned && is_begun) fate = Fate::kBegun;
         if (fate == Fate::kPlanned && is_blocked) fate = Fate::kBlocked;
         if (fate == Fate::kPlanned || log_.writes[i].is_there()) fate = log_.writes[i].fate;
       }
@@ -357,11 +354,15 @@ Task<> TrustExpiredRows(Site& primary, LostLog& log) {
   }
 }
 
-// 0.4.0 joined nothing, so what it replayed has the marks of the single writes.
-Task<> FindReplayedUnjoined(Site& primary, LostLog& log) {
+// Earlier releases, and runs that were told of no trim, left the marks of the single writes.
+// Other runs left those of the slots.
+Task<> FindReplayed(Site& primary, LostLog& log, bool joined) {
   LostLog trial = log;
-  LogReplay replay(primary, trial);
+  trial.is_trimmed = trial.may_be_trimmed = false;
+  std::optional<JoinedLog> slots;
+  LogReplay replay(primary, joined ? slots.emplace(trial).log() : trial);
   co_await replay.Plan();
+  if (slots) slots->PassOnFates();
   for (size_t i = 0; i < log.writes.size(); ++i) {
     if (trial.writes[i].is_there()) log.writes[i].fate = Fate::kPresent;
   }
@@ -376,14 +377,16 @@ Task<> Replay(Site& primary, std::span<LostLog> logs, std::function<bool()> proc
   std::deque<LogReplay> replays;
   for (LostLog& log : logs) {
     if (log.is_trimmed) co_await TrustExpiredRows(primary, log);
-    replays.emplace_back(primary, log.is_trimmed ? joined.emplace_back(log).log() : log);
+    if (log.may_be_trimmed && !log.is_joined())
+      co_await FindReplayed(primary, log, /*joined=*/true);
+    replays.emplace_back(primary, log.is_joined() ? joined.emplace_back(log).log() : log);
   }
   const auto plan = [&](size_t i) { return replays[i].Plan(); };
   for (Result<>& planned : co_await ForEach<void>(logs.size(), Site::kParallel, plan)) {
     *planned;
   }
   for (LostLog& log : logs) {
-    if (log.is_trimmed) co_await FindReplayedUnjoined(primary, log);
+    if (log.is_joined()) co_await FindReplayed(primary, log, /*joined=*/false);
   }
   std::ranges::for_each(joined, &JoinedLog::PassOnFates);
   if (!proceed()) co_return;

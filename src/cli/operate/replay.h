@@ -27,6 +27,7 @@ struct LostWrite {
     kUnchecked,  // The primary cannot tell what it has written since the fork.
     kUnfit,      // As in WriteOutcomes.
     kBlocked,    // It builds on a write that is withheld, or has a deadline from one.
+    kBegun,      // It is joined with a write that an earlier run has made by itself.
   };
 
   std::vector<size_t> lines;  // Of the file, from 1.
@@ -47,9 +48,12 @@ struct LostLog {
   std::optional<LogPoint> fork;
   std::vector<LostWrite> writes;  // Entries in order, and then rows.
   bool is_trimmed = false;        // Its entries are not all of its lost writes. See JoinBySlot.
-  // An export of 0.4.0 may not show that. A write that is withheld then blocks all of its slot.
+  // An export of 0.4.0 may not show that. It is taken to be, unless the operator knows better.
   bool may_be_trimmed = false;
+  bool is_said_untrimmed = false;
   bool keeps_to_tags = false;  // By the operator's word, no write had keys of two hash tags.
+
+  bool is_joined() const { return is_trimmed || (may_be_trimmed && !is_said_untrimmed); }
 };
 
 // Gives a fate to each write that is not to be made, and writes nothing. Then, if `proceed` says

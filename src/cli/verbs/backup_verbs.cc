@@ -352,12 +352,14 @@ class BackupRestore : public BackupVerb {
     app.add_flag("--ends", ends_, "Keep all that was stored of each log, which is not one moment")
         ->excludes(at);
     app.add_flag("--unfiltered", unfiltered_,
-                 "State that no promoted cluster had a filter, if the backup cannot show it");
+                 "State that no cluster that was read had a filter, if the backup cannot show it");
+    app.add_flag("--no-loss", no_loss_,
+                 "State that no loss was accepted at that time, if the backup cannot show it");
   }
 
   int Run() override {
     const BackupRestoreOptions options{at_ ? ParsePastTime(*at_) : PastTime{}, ends_, logs(),
-                                       unfiltered_};
+                                       unfiltered_, no_loss_};
     const std::unique_ptr<ObjectStore> store = OpenStore();
     Admin admin(path_);
     const auto [point, left] = Watch(RestoreBackup(admin.site(), *store, options, progress()));
@@ -396,6 +398,7 @@ class BackupRestore : public BackupVerb {
   std::optional<std::string> at_;
   bool ends_ = false;
   bool unfiltered_ = false;
+  bool no_loss_ = false;
 };
 
 const RegisterVerb<BackupRun> kBackupRun(

@@ -15,7 +15,7 @@ struct FateWords {
   const char* text;
 };
 // By LostWrite::Fate.
-constexpr std::array<FateWords, 8> kFates{{
+constexpr std::array<FateWords, 9> kFates{{
     {"planned", "to apply"},
     {"applied", "applied"},
     {"present", "already on the primary"},
@@ -24,6 +24,7 @@ constexpr std::array<FateWords, 8> kFates{{
     {"unchecked", "from a fork that the primary's history does not have"},
     {"unfit", "too large, or to a key that has expired or is not as it was"},
     {"blocked", "built on a write that is left out"},
+    {"begun", "in a slot of which an earlier run has applied only a part"},
 }};
 
 class ReplayVerb : public Verb {
@@ -45,7 +46,7 @@ class ReplayVerb : public Verb {
   int Run() override {
     logs_ = ReadExport(export_path_);
     for (LostLog& log : logs_) {
-      log.may_be_trimmed &= !untrimmed_;
+      log.is_said_untrimmed = untrimmed_;
       log.keeps_to_tags = one_tag_;
     }
     Admin admin(path_);
@@ -104,13 +105,22 @@ class ReplayVerb : public Verb {
                  KeysText(KeysOf(write->effects)));
     }
     const auto conflicts_by_slot = [](const LostLog& log) {
-      return (log.is_trimmed || log.may_be_trimmed) && !log.keeps_to_tags &&
+      return log.is_joined() && !log.keeps_to_tags &&
              std::ranges::count(log.writes, Fate::kConflict, &LostWrite::fate) > 0;
     };
     if (std::ranges::any_of(logs_, conflicts_by_slot)) {
       fmt::print(
           "The export may lack keys of its transactions, so any write to a line's slot is a "
           "conflict. If each transaction kept to one hash tag, add --one-tag.\n");
+    }
+    const auto is_held_by_doubt = [](const LostLog& log) {
+      return log.is_joined() && !log.is_trimmed &&
+             std::ranges::any_of(log.writes, &LostWrite::is_withheld);
+    };
+    if (std::ranges::any_of(logs_, is_held_by_doubt)) {
+      fmt::print(
+          "This export of 0.4.0 does not show whether it was trimmed, so a slot's lines stand or "
+          "fall together. If it is not from `rejoin --reseed`, add --untrimmed.\n");
     }
     if (!wrote) return;
     fmt::print("Applied {}, and left out {}.\n",

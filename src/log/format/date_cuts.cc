@@ -12,6 +12,20 @@ bool DateAlike(const Term& one, const Term& other) {
   return one.gaps.count() == other.gaps.count() && ClocksAgree(one.DateOf(0), other.DateOf(0));
 }
 
+// Terms that date alike still differ a little. At the oldest entry that is kept, the newest of them
+// may put the date before that entry, though the entry's own term does not.
+Task<LogCut> CutNear(const DatedLog& log, const Term& term, WallMs date_ms) {
+  auto cut = co_await Try(log.cut({TimeOfDate(term, date_ms)}));
+  WallMs latest_ms = TimeOfDate(term, date_ms);
+  for (const Term& other : log.history.terms) {
+    const WallMs time_ms = TimeOfDate(other, date_ms);
+    if (DateAlike(term, other) && time_ms < log.end.time_ms)
+      latest_ms = std::max(latest_ms, time_ms);
+  }
+  if (!cut.Is(Fault::kNotFound) || latest_ms == TimeOfDate(term, date_ms)) co_return *cut;
+  co_return co_await log.cut({latest_ms});
+}
+
 // Clocks that were set back have shown some dates twice, and those set forward have skipped some.
 Task<std::vector<LogCut>> CutsInTerms(const DatedLog& log, WallMs date_ms) {
   std::vector<Term> unlike;
@@ -23,13 +37,13 @@ Task<std::vector<LogCut>> CutsInTerms(const DatedLog& log, WallMs date_ms) {
   }
   std::vector<LogCut> cuts;
   for (const Term& term : unlike) {
-    auto cut = co_await Try(log.cut({TimeOfDate(term, date_ms)}));
+    auto cut = co_await Try(CutNear(log, term, date_ms));
     if (cut.Is(Fault::kNotFound)) continue;
     const Term& own = DateAlike(term, cut->kept.term) ? cut->kept.term : cut->dropped.term;
     if (!DateAlike(term, own)) continue;
     const WallMs time_ms = std::min(TimeOfDate(own, date_ms), log.end.time_ms - 1);
-    if (time_ms != cut->time_ms) cut = co_await log.cut({time_ms});
-    cuts.push_back(std::move(*cut));
+    if (time_ms != cut->time_ms) cut = co_await Try(log.cut({time_ms}));
+    if (!cut.Is(Fault::kNotFound)) cuts.push_back(std::move(*cut));
   }
   co_return cuts;
 }

@@ -2,6 +2,7 @@
 
 #include "log/format/date_cuts.h"
 #include "log/format/past_states.h"
+#include "log/format/unnamed_losses.h"
 #include "log/owner/past_entries.h"
 
 namespace harbor {
@@ -69,11 +70,18 @@ Task<LogCut> Cut(OpenLog& open_log, LogMoment moment) {
   }
 }
 
+LogCut UnlessInDoubt(const OpenLog& open_log, LogCut cut) {
+  if (const auto doubt = DoubtOfLossAt(open_log.state().history, cut)) {
+    throw Error(Fault::kRefused, *doubt);
+  }
+  return cut;
+}
+
 }  // namespace
 
 Task<LogCut> CutAtLogTime(OpenLog& open_log, WallMs time_ms) {
   co_await AwaitEntryAfter(open_log, [time_ms] { return time_ms; });
-  co_return co_await Cut(open_log, {time_ms});
+  co_return UnlessInDoubt(open_log, co_await Cut(open_log, {time_ms}));
 }
 
 Task<LogCut> CutAtDate(OpenLog& open_log, WallMs date_ms) {
@@ -83,7 +91,7 @@ Task<LogCut> CutAtDate(OpenLog& open_log, WallMs date_ms) {
   co_await AwaitEntryAfter(open_log, [&] { return TimeOfDate(last_term(), date_ms); });
   const DatedLog log{open_log.state().history, open_log.entries.end(),
                      std::bind_front(Cut, std::ref(open_log))};
-  co_return OnlyCut(co_await CutsAtDate(log, date_ms));
+  co_return UnlessInDoubt(open_log, OnlyCut(co_await CutsAtDate(log, date_ms)));
 }
 
 Task<LogCut> CutAtAge(OpenLog& open_log, int64_t age_ms) {
@@ -102,7 +110,7 @@ Task<LogCut> CutAtAge(OpenLog& open_log, int64_t age_ms) {
   const WallMs now_ms = site.Steady() + lead->ms;
   const LogMoment moment = MomentOfAge(term.gaps, now_ms, age_ms + (Now() - asked_at) / 1ms);
   co_await AwaitEntryAfter(open_log, [&moment] { return moment.time_ms; });
-  co_return co_await Cut(open_log, moment);
+  co_return UnlessInDoubt(open_log, co_await Cut(open_log, moment));
 }
 
 }  // namespace harbor

@@ -1,5 +1,7 @@
 #include "log/takeover/new_term.h"
 
+#include "log/format/unnamed_losses.h"
+
 namespace harbor {
 
 Term NewTerm(const Settings& settings, const History& history, Position last) {
@@ -7,7 +9,7 @@ Term NewTerm(const Settings& settings, const History& history, Position last) {
   const Term& times = history.TimesAt(last);
   const bool replaces_one = !history.terms.empty() && history.terms.back().first == last + 1;
   return {.first = last + 1,
-          .id = IdLike(replaces_one ? history.terms.back().id : TermId{}, Random()),
+          .id = NewTermId(replaces_one ? history.terms.back().id : TermId{}, Random()),
           .founder = before != nullptr ? before->founder : settings.founder(),
           .era = settings.era,
           .stamp = settings.followed.stamp,

@@ -9,6 +9,7 @@
 #include "testkit/simulator/backup_fixture.h"
 #include "testkit/simulator/lost_etcd_fixture.h"
 #include "testkit/simulator/lost_extents.h"
+#include "tests/simulated/backups/old_form.h"
 
 namespace harbor::simulate {
 namespace {
@@ -176,10 +177,9 @@ TEST(CoveredWrites, TheyStayThoughAnotherAgentFinishesTheSameBaseLater) {
   run.ExpectRestored(written);
 }
 
-TEST(CoveredWrites, ATimeThatWasLostBeforeFinalizingIsNotRestored) {
+TEST(CoveredWrites, ATimeThatWasLostIsNotRestored) {
   Plan plan = WithNewSite(InOwnStripes(MakePlan(Topology::kAlone)));
   plan.logs = 2;
-  plan.ceiling = FormatLevel{2};
   Backups run(plan);
   Site& primary = run.primary();
   run.Change(primary);
@@ -195,6 +195,9 @@ TEST(CoveredWrites, ATimeThatWasLostBeforeFinalizingIsNotRestored) {
   ASSERT_EQ(run.ChainsOf(Scenario::kLog), 1);
   run.ExpectEntriesOf(primary);
   ASSERT_TRUE(FailedWith(run.Attempt(run.Restore({{lost.date_ms}})), Fault::kNotFound, "time"));
+  RewriteAsLevel2(run);
+  ASSERT_TRUE(FailedWith(run.Attempt(run.Restore({{lost.date_ms}})), Fault::kNotFound, "time"));
+  RewriteAs040(run);
   run.Must(run.Restore());
   EXPECT_EQ(run.ValueAt(run.fresh()), after.value);
 }
@@ -285,7 +288,7 @@ TEST(CoveredWrites, NoChainGoesOnFromAFilteredCopyThatIsPromoted) {
 }
 
 // Adds DR's entries to the chains, as 0.4.0 did whatever its filter had been.
-Task<> GoOnRegardless(Backups& run, Duration refused_for = {}) {
+Task<> AddEntriesOfDr(Backups& run, Duration refused_for = {}) {
   harbor::Site console = Backups::Console(run.dr());
   co_await console.Refresh();
   RoundWriter writer(run.store, {"dr", console.settings().founder(), 2}, {0, 1});
@@ -309,13 +312,18 @@ Task<> GoOnRegardless(Backups& run, Duration refused_for = {}) {
   co_await writer.Save();
 }
 
+void GoOnRegardless(Backups& run) {
+  run.Must(AddEntriesOfDr(run));
+  RewriteAsLevel2(run);
+}
+
 // Yields a change that the promoted DR made.
 Backups::Mark PromoteAndGoOn(Backups& run) {
   run.RunFor(2s);
   PromoteDr(run);
   const Backups::Mark latest = run.Change(run.dr());
   run.RunFor(3s);
-  run.Must(GoOnRegardless(run));
+  GoOnRegardless(run);
   return latest;
 }
 
@@ -341,27 +349,27 @@ TEST(CoveredWrites, AChainThatWentOnFromAFilteredCopyStraightAfterItsOnlyRunIsRe
   run.Change(run.primary());
   PromoteDr(run);
   run.RunFor(3s);
-  run.Must(GoOnRegardless(run));
+  GoOnRegardless(run);
   EXPECT_TRUE(FailedWith(run.Attempt(run.Restore()), Fault::kRefused, "dr had a filter"));
 }
 
 TEST(CoveredWrites, ARoundThatOnlyBeganBeforeAFilteredPromotionShowsNothing) {
   Backups run(WithFilteredDr());
   run.Must(run.BackUpFrom(run.primary()));
-  run.commands.Spawn(GoOnRegardless(run, 1min));
+  run.commands.Spawn(AddEntriesOfDr(run, 1min));
   run.RunFor(5s);
   PromoteDr(run);
   run.RunFor(1min);
+  RewriteAsLevel2(run);
   EXPECT_TRUE(FailedWith(run.Attempt(run.Restore()), Fault::kRefused, "dr had a filter"));
 }
 
 TEST(CoveredWrites, AChainThatWentOnFromAWholeCopyIsRestoredOnceAnythingShowsThat) {
-  for (const std::string_view proof : {"base", "earlier run", "later run", "operator"}) {
+  for (const std::string_view proof : {"base", "later run", "operator"}) {
     SCOPED_TRACE(proof);
     Backups run;
     run.Must(run.BackUpFrom(proof == "base" ? run.dr() : run.primary()));
     run.RunFor(2s);
-    if (proof == "earlier run") run.Must(run.BackUp());
     const Backups::Mark latest = PromoteAndGoOn(run);
     if (proof == "later run") run.Must(run.BackUp());
     run.ExpectEntriesOf(run.dr());
@@ -379,7 +387,7 @@ TEST(CoveredWrites, AChainThatDidGoOnIsRefusedByNameOnceARunHasSeenThat) {
   run.RunFor(2s);
   PromoteDr(run);
   run.RunFor(2s);
-  run.Must(GoOnRegardless(run));
+  GoOnRegardless(run);
   const std::string name = ManifestName(*run.Contents().rounds.begin());
   run.Must(run.BackUp());
   EXPECT_EQ(run.ChainsOf(Scenario::kLog), 2);
@@ -392,67 +400,97 @@ TEST(CoveredWrites, AChainThatDidGoOnIsRefusedByNameOnceARunHasSeenThat) {
 bool FindsPoint(Backups& run, WallMs date_ms) {
   const BackupContents contents = run.Contents();
   auto found = run.Attempt(FindRestorePoint(run.store, contents, {date_ms}, run.progress));
-  return found.ok() && !found->Doubt();
+  return found.ok() && !found->Doubt() && !found->doubt_of_loss;
 }
 
 // As a run of 0.4.0 stored it that was killed before any log had reached the promotion.
-TEST(OpenBug, AChainThatWentOnFromAFilteredCopyAndStoppedShortOfItsPromotionIsRestored) {
+TEST(CoveredWrites, AChainThatWentOnFromAFilteredCopyAndStoppedShortOfItsPromotionIsRefused) {
   Backups run(WithFilteredDr());
   run.Must(run.BackUpFrom(run.primary()));
   const Backups::Mark filtered = run.Change(run.primary());
   run.RunFor(3s);
-  run.Must(GoOnRegardless(run));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(FindsPoint(run, filtered.date_ms)), "FindsPoint");
+  GoOnRegardless(run);
+  EXPECT_FALSE(FindsPoint(run, filtered.date_ms));
+  PromoteDr(run);
+  run.Must(run.BackUp());
+  EXPECT_FALSE(FindsPoint(run, filtered.date_ms));
 }
 
 // As a run of 0.4.0 stored it whose slow clock dated its first round before the promotion.
-TEST(OpenBug, AChainThatWentOnFromAFilteredCopyInARoundWithAnEarlyDateIsRestored) {
+TEST(CoveredWrites, AChainThatWentOnFromAFilteredCopyInARoundWithAnEarlyDateIsRefused) {
   Backups run(WithFilteredDr());
   run.Must(run.BackUpFrom(run.primary()));
   run.Change(run.primary());
   run.RunFor(3s);
-  run.Must(GoOnRegardless(run));
-  const Backups::Mark latest = PromoteAndGoOn(run);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(FindsPoint(run, latest.date_ms)), "FindsPoint");
+  GoOnRegardless(run);
+  EXPECT_FALSE(FindsPoint(run, PromoteAndGoOn(run).date_ms));
 }
 
-// Gives the stored terms ids as 0.4.0 made them, which name no loss.
-void UnnameLosses(Backups& run) {
-  const auto unname = [](TermId& id) { id = TermId{Raw(id) | 1}; };
-  for (const RoundId& round : run.Contents().rounds) {
-    BackupManifest manifest = *run.Attempt(ReadManifest(run.store, round));
-    for (auto& [log, chains] : manifest.chains) {
-      for (auto& [began, chain] : chains) {
-        unname(chain.end.term);
-      }
-    }
-    for (auto& [chain, link] : manifest.links) {
-      for (Term& term : link.terms) {
-        unname(term.id);
-      }
-    }
-    run.store.objects.at(ManifestName(round)) = WrapRecord(Pack(manifest));
+TEST(CoveredWrites, AChainThatMovedToAWholeStandbyIsInDoubtOnlyIfItIsOldAndUnchecked) {
+  Backups run;
+  run.Must(run.BackUpFrom(run.primary()));
+  const Backups::Mark moved = run.Change(run.primary());
+  run.Must(run.BackUp());
+  EXPECT_TRUE(FindsPoint(run, moved.date_ms));
+  RewriteAsLevel2(run);
+  EXPECT_FALSE(FindsPoint(run, moved.date_ms));
+  run.Must(run.BackUpFrom(run.primary()));
+  EXPECT_FALSE(FindsPoint(run, moved.date_ms));
+  run.Must(run.BackUp());
+  EXPECT_TRUE(FindsPoint(run, moved.date_ms));
+}
+
+TEST(CoveredWrites, AnOldChainGoesOnFromAnotherClusterWithNoDoubt) {
+  Backups run;
+  run.Must(run.BackUpFrom(run.primary()));
+  RewriteAsLevel2(run);
+  const Backups::Mark moved = run.Change(run.primary());
+  run.Must(run.BackUp());
+  std::erase_if(run.store.objects, [](const auto& one) { return one.first.ends_with(".whole"); });
+  EXPECT_TRUE(FindsPoint(run, moved.date_ms));
+}
+
+// A backup of 0.4.0 whose primary has accepted a loss.
+class UnnamedLoss : public testing::Test {
+ protected:
+  UnnamedLoss() {
+    Site& primary = run.primary();
+    run.Change(primary);
+    run.Must(run.BackUpFrom(primary));
+    kept = run.Change(primary);
+    run.Checkpoint(primary);
+    const DirectoryState state = StateOf(run, primary);
+    lost = run.Change(primary);
+    Lose(primary, state.open->id);
+    primary.ledger(Scenario::kLog).Fork(Epoch{}, state.SealedEnd().position);
+    *Accept(run, primary, Scenario::kLog, AcceptedLoss::kTail);
+    after = run.Change(primary);
+    run.Must(run.BackUpFrom(primary));
+    RewriteAs040(run);
+    run.ExpectEntriesOf(primary);
   }
+
+  Backups run{WithNewSite(InOwnStripes(MakePlan(Topology::kAlone)))};
+  Backups::Mark kept, lost, after;
+};
+
+TEST_F(UnnamedLoss, ItsTimeIsRestoredOnlyOnTheOperatorsWord) {
+  EXPECT_TRUE(FindsPoint(run, after.date_ms));
+  ASSERT_TRUE(FailedWith(run.Attempt(run.Restore({{lost.date_ms}})), Fault::kRefused, "--no-loss"));
+  run.Must(run.Restore({.time = {lost.date_ms}, .no_loss = true}));
+  EXPECT_EQ(run.ValueAt(run.fresh()), kept.value);
 }
 
-TEST(OpenBug, ATimeIsRestoredWhoseLossAnEarlierReleaseAccepted) {
-  Plan plan = InOwnStripes(MakePlan(Topology::kAlone));
-  plan.ceiling = FormatLevel{2};
-  Backups run(WithNewSite(plan));
-  Site& primary = run.primary();
-  run.Change(primary);
-  run.Must(run.BackUpFrom(primary));
-  run.Checkpoint(primary);
-  const DirectoryState state = StateOf(run, primary);
-  const Backups::Mark lost = run.Change(primary);
-  Lose(primary, state.open->id);
-  primary.ledger(Scenario::kLog).Fork(Epoch{}, state.SealedEnd().position);
-  *Accept(run, primary, Scenario::kLog, AcceptedLoss::kTail);
-  run.Change(primary);
-  run.Must(run.BackUpFrom(primary));
-  ASSERT_FALSE(FindsPoint(run, lost.date_ms));
-  UnnameLosses(run);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(FindsPoint(run, lost.date_ms)), "FindsPoint");
+// The restored cluster has got those terms as a standby would have.
+TEST_F(UnnamedLoss, TheHistoryOfAnotherClusterRefusesItsTime) {
+  Backups::Keep(run.fresh(), 24h);
+  run.Must(run.Restore());
+  const auto cut = [&](const Backups::Mark& mark) {
+    const CutLog request{Scenario::kLog, CutLog::By::kDate, mark.date_ms};
+    return run.Attempt(run.fresh().CallOwner(Scenario::kLog, request));
+  };
+  EXPECT_TRUE(FailedWith(cut(lost), Fault::kRefused, "in doubt"));
+  EXPECT_TRUE(cut(after).ok());
 }
 
 TEST(OpenBug, ATimeThatIsListedIsRefusedIfTheNodeThatKeptTheTimeDiedThen) {

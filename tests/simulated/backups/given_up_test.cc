@@ -1,28 +1,24 @@
 // A primary that accepts a loss forks within its reign. Its backup follows the newer fork.
 
-#include <gtest/gtest-spi.h>
-
 #include "cli/backup/lost_rounds.h"
-#include "testkit/simulator/backup_fixture.h"
 #include "testkit/simulator/lost_extents.h"
+#include "tests/simulated/backups/old_form.h"
 
 namespace harbor::simulate {
 namespace {
 
-class GivenUpEntries : public testing::TestWithParam<FormatLevel> {
- protected:
-  static Plan PlanAt(FormatLevel level) {
-    Plan plan = InOwnStripes(WithNewSite());
-    plan.ceiling = level;
-    return plan;
-  }
+// What stored the backup.
+enum class Form : uint8_t { kPresent, kLevel2, kRelease040 };
 
+class GivenUpEntries : public testing::TestWithParam<Form> {
+ protected:
   // DR keeps all of the log that the primary loses, and so does the backup.
   explicit GivenUpEntries(Duration later_skew = {}) {
     run.WriteToAll(300);
     run.world().fabric().Cut("primary", "dr");
     run.RunFor(5s);
     run.Must(run.BackUp());
+    Age();
     Lose(run.primary(), StateOf(run, run.primary()).open->id);
     if (later_skew != Duration{}) {
       Clocks::Skew(run.primary(), later_skew);
@@ -35,9 +31,15 @@ class GivenUpEntries : public testing::TestWithParam<FormatLevel> {
     run.Do(run.primary(), true, [](Transaction& data) { data.SetString(Pasts::kKey, "new", 0); });
   }
 
-  void ExpectNewForkRestored() {
+  // Gives what is stored so far the form, as far as agents can go on with it.
+  void Age() {
+    if (GetParam() != Form::kPresent) RewriteAsLevel2(run);
+  }
+
+  void ExpectNewForkRestored(BackupRestoreOptions options = {}) {
+    if (GetParam() == Form::kRelease040) RewriteAs040(run);
     run.ExpectEntriesOf(run.primary());
-    run.Must(run.Restore());
+    run.Must(run.Restore(options));
     EXPECT_EQ(run.ValueAt(run.fresh()), "new");
   }
 
@@ -45,28 +47,32 @@ class GivenUpEntries : public testing::TestWithParam<FormatLevel> {
   void PruneAfterRunsAtBothSites() {
     run.Must(run.BackUpFrom(run.primary()));
     std::ignore = run.Attempt(run.BackUp({.new_base_after = 0s}));
+    Age();
     run.Must(run.Prune(0s));
     run.Must(run.BackUpFrom(run.primary(), {.new_base_after = 0s}));
     run.RunFor(5s);
     run.Must(run.BackUpFrom(run.primary()));
     std::ignore = run.Attempt(run.BackUp({.new_base_after = 0s}));
+    Age();
     run.Must(run.Prune(0s));
     EXPECT_GT(run.pruned.chains, 0);
   }
 
-  Backups run{PlanAt(GetParam())};
+  Backups run{InOwnStripes(WithNewSite())};
 };
 
-INSTANTIATE_TEST_SUITE_P(Levels, GivenUpEntries,
-                         testing::Values(FormatLevel{2}, FormatLevel::kSafeguards));
+INSTANTIATE_TEST_SUITE_P(Forms, GivenUpEntries,
+                         testing::Values(Form::kPresent, Form::kLevel2, Form::kRelease040));
 
 TEST_P(GivenUpEntries, DoNotWinBecauseAllLogsOnceStoodStillThere) {
   run.Must(run.BackUpFrom(run.primary()));
+  Age();
   ExpectNewForkRestored();
 }
 
 TEST_P(GivenUpEntries, AStandbyThatKeepsThemDoesNotSetTheBackupBack) {
   run.Must(run.BackUpFrom(run.primary()));
+  Age();
   EXPECT_TRUE(run.Attempt(run.BackUp()).Is(Fault::kRefused));
   EXPECT_TRUE(run.Attempt(run.BackUp({.new_base_after = 0s})).Is(Fault::kRefused));
   ExpectNewForkRestored();
@@ -99,19 +105,19 @@ class GivenUpEntriesBySlowClocks : public GivenUpEntries {
   GivenUpEntriesBySlowClocks() : GivenUpEntries(-1h) {}
 };
 
-INSTANTIATE_TEST_SUITE_P(Levels, GivenUpEntriesBySlowClocks,
-                         testing::Values(FormatLevel{2}, FormatLevel::kSafeguards));
+INSTANTIATE_TEST_SUITE_P(Forms, GivenUpEntriesBySlowClocks,
+                         testing::Values(Form::kPresent, Form::kLevel2, Form::kRelease040));
 
 TEST_P(GivenUpEntriesBySlowClocks, AreNotRestored) {
   run.Must(run.BackUpFrom(run.primary()));
+  Age();
   ExpectNewForkRestored();
 }
 
 TEST_P(GivenUpEntriesBySlowClocks, AreNotTakenForTheEnds) {
   run.Must(run.BackUpFrom(run.primary()));
-  run.ExpectEntriesOf(run.primary());
-  run.Must(run.Restore({.ends = true}));
-  EXPECT_EQ(run.ValueAt(run.fresh()), "new");
+  Age();
+  ExpectNewForkRestored({.ends = true});
 }
 
 TEST_P(GivenUpEntriesBySlowClocks, AreNotWhatAPruneKeeps) {
@@ -119,18 +125,25 @@ TEST_P(GivenUpEntriesBySlowClocks, AreNotWhatAPruneKeeps) {
   ExpectNewForkRestored();
 }
 
-using OpenBugOfGivenUpEntries = GivenUpEntriesBySlowClocks;
-
-INSTANTIATE_TEST_SUITE_P(BeforeFinalizing, OpenBugOfGivenUpEntries,
-                         testing::Values(FormatLevel{2}));
-
-TEST_P(OpenBugOfGivenUpEntries, AStandbyThatKeepsThemIsNotRefused) {
+TEST_P(GivenUpEntriesBySlowClocks, AStandbyThatKeepsThemIsRefused) {
   run.Must(run.BackUpFrom(run.primary()));
-  const Result<> at_standby = run.Attempt(run.BackUp());
-  // It is taken for a standby that lags.
-  const std::string said = at_standby.ok() ? "" : at_standby.error().what();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(at_standby.Is(Fault::kRefused)) << said,
-                          "has not come as far");
+  Age();
+  EXPECT_TRUE(FailedWith(run.Attempt(run.BackUp()), Fault::kRefused, "after a loss"));
+}
+
+TEST_P(GivenUpEntriesBySlowClocks, AreNotRestoredInPlaceOfANewForkThatIsDamaged) {
+  const RoundId last_before = *run.Contents().rounds.rbegin();
+  run.Must(run.BackUpFrom(run.primary()));
+  run.RunFor(2s);
+  run.Must(run.BackUpFrom(run.primary()));
+  Age();
+  const RoundId began = run.Contents().chains.at(Pasts::kLog).rbegin()->first;
+  ASSERT_GT(began, last_before);
+  run.store.objects.erase(ManifestName(began));
+  for (const bool ends : {false, true}) {
+    EXPECT_TRUE(
+        FailedWith(run.Attempt(run.Restore({.ends = ends})), Fault::kCorrupt, ManifestName(began)));
+  }
 }
 
 }  // namespace

@@ -318,6 +318,52 @@ TEST(Replays, FindWhatWasReplayedOfATrimmedLogWithoutJoining) {
   EXPECT_EQ(after.Replay(), Fates(2, kPresent));
 }
 
+// Each line may hide a key of one trimmed transaction. They are too many for one call.
+void LoseManyOfAnOldExport(Aftermath& after) {
+  after.lost.may_be_trimmed = true;
+  after.Lose(Put("alice", "71"));
+  for (int i = 0; i < 1100; ++i) {
+    after.Lose(Put("count", std::to_string(i)));
+  }
+  after.Lose(Put("bob", "131"));
+}
+
+TEST(Replays, TearNoSlotOfAnOldExportWheneverAClientWrites) {
+  for (size_t step = 1, ended = 0; ended == 0; ++step) {
+    SCOPED_TRACE(step);
+    Aftermath after;
+    LoseManyOfAnOldExport(after);
+    const auto command = after.RunTo(step);
+    ended += command->ended();
+    const Bytes bob = after.Get("bob");
+    after.Set("bob", "new");
+    command->Resume();
+    after.Await("its end", [&] { return command->ended(); });
+    ASSERT_EQ(after.Get("alice") + " " + bob, bob == "nil" ? "nil nil" : "71 131");
+  }
+}
+
+TEST(Replays, NameASlotOfAnOldExportThatWasBegunAndFinishItOnTheOperatorsWord) {
+  Aftermath after;
+  after.Lose(Put("alice", "71"));
+  EXPECT_EQ(after.Replay(), Fates{kApplied});
+  after.Lose(Put("bob", "131"));
+  after.lost.may_be_trimmed = true;
+  EXPECT_EQ(after.Replay(), (Fates{kPresent, kBegun}));
+  after.lost.is_said_untrimmed = true;
+  EXPECT_EQ(after.Replay(), (Fates{kPresent, kApplied}));
+}
+
+TEST(Replays, FindASlotOfAnOldExportAfterTheOperatorSaysThatItWasNotTrimmed) {
+  Aftermath after;
+  after.lost.may_be_trimmed = true;
+  after.Lose(Put("alice", "71"));
+  after.Lose(Put("alice", "72"));
+  EXPECT_EQ(after.Replay(), Fates(2, kApplied));
+  after.lost.is_said_untrimmed = true;
+  EXPECT_EQ(after.Replay(), Fates(2, kPresent));
+}
+
 TEST(Replays, MakeACollectionThatFollowedAStringOfATrimmedLog) {
   Aftermath after;
   after.lost.is_trimmed = true;
