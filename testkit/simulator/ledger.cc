@@ -31,8 +31,24 @@ void Ledger::SawRun(const Run& run) {
   highest_seen_ = std::max(highest_seen_, run.last);
 }
 
+void Ledger::DoubtLastHeartbeats() {
+  HARBOR_CHECK(doubted_.empty());
+  doubted_ = timeline_->TakeHeartbeatsAfter(floor_);
+}
+
+// Every new entry is seen, in order. So those that this one passes over were kept.
+void Ledger::ResolveHeartbeats(Position position, const Entry& entry) {
+  for (; !doubted_.empty() && timeline_->last() + 1 < position; doubted_.pop_front()) {
+    BytesView encoded = doubted_.front();
+    timeline_->Append(*TakeEntry(encoded));
+  }
+  if (doubted_.empty() || position <= timeline_->last()) return;
+  doubted_.front() == entry.encoded ? doubted_.pop_front() : doubted_.clear();
+}
+
 void Ledger::SawEntry(Position position, const Entry& entry) {
   if (verdict_.broken()) return;  // An entry of another history may not even apply.
+  ResolveHeartbeats(position, entry);
   Timeline* timeline = timeline_.get();
   if (filter_.prefixes.empty() && position == timeline->last() + 1) {
     verdict_.Require(position == 1 || timeline->At(position - 1).time_ms <= entry.time_ms,

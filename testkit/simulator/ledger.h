@@ -57,6 +57,9 @@ class Ledger {
   // Checks what can be checked only in hindsight.
   void Audit() const;
 
+  // For a site with no peer, more than m of whose disks go back. etcd marks no heartbeat, so the
+  // last ones may be lost without a trace, unless a reply has covered them. Nothing else may.
+  void DoubtLastHeartbeats();
   // An operator has consented, so positions may fall until the next Fork or Follow.
   void AllowGoingBack() { going_back_ = true; }
   // The command was refused before it changed anything, so all promises hold again.
@@ -72,6 +75,7 @@ class Ledger {
   bool Superseded(Epoch epoch) const { return epoch < first_epoch_; }
 
  private:
+  void ResolveHeartbeats(Position position, const Entry& entry);
   void SawEntry(Position position, const Entry& entry);
   void CheckWrite(const Timeline& timeline, Start start, Position position,
                   const Observation& write);
@@ -90,6 +94,7 @@ class Ledger {
   bool going_back_ = false;
   size_t branch_ = 0;
   Epoch first_epoch_{};
+  std::deque<Bytes> doubted_;  // They follow the timeline, if the log has kept them.
   std::vector<Bytes> refused_;
   std::vector<WallMs> expired_;  // Rising: times at which a reply showed keys to have expired.
 };

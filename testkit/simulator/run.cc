@@ -26,6 +26,8 @@ class TimeAndNode final : public spdlog::custom_flag_formatter {
 };
 
 void LogPlan(const Plan& plan) {
+  spdlog::info("a lone batch on 3x {}",
+               plan.options.open_log.lands_alone ? "lands" : "does not land");
   for (const SitePlan& site : plan.sites) {
     spdlog::info("{}: {} nodes, rs({},{}), {} logs, ships to [{}], keeps [{}]", site.name,
                  site.nodes, site.code.k, site.code.m, plan.logs, fmt::join(site.ships_to, " "),
@@ -80,6 +82,8 @@ RunSummary TellMainStory(uint64_t seed) {
     }
   }
   const bool upgrades = seed % 7 == 3 && !rivalry && !loses_too_many;
+  // By a generator of its own, so that all else that the seed draws is the same either way.
+  plan.options.open_log.lands_alone = sim::Rng(Mix(seed)).Chance(0.5);
   if (upgrades) plan.ceiling = kLevelBelow;
   Deployment deployment(seed, std::move(plan));
   LogPlan(deployment.plan());

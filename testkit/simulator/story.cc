@@ -81,6 +81,9 @@ void Story::RestoreBackup(Site& site) {
   for (Node& node : site.nodes()) {
     node.machine.LosePower();
   }
+  for (const LogId log : deployment_.logs()) {
+    if (deployment_.sites().size() == 1) site.ledger(log).DoubtLastHeartbeats();
+  }
   for (Node& node : site.nodes()) {
     if (!backup.contains(&node)) continue;
     node.machine.drive().Restore(backup[&node]);

@@ -37,6 +37,14 @@ void Timeline::Append(const Entry& entry) {
   }
 }
 
+std::deque<Bytes> Timeline::TakeHeartbeatsAfter(Position position) {
+  std::deque<Bytes> taken;
+  for (; last() > position && At(last()).effects.empty(); entries_.pop_back()) {
+    taken.push_front(std::move(entries_.back()));
+  }
+  return taken;
+}
+
 // A hash or list counts as an empty string with its expiry.
 void Timeline::Note(const Effect& effect) {
   using enum EffectKind;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 
@@ -31,6 +32,8 @@ class Timeline {
   std::shared_ptr<Timeline> Through(Position last) const;
 
   void Append(const Entry& entry);
+  // Takes off the last entries that have no effect, down to `position`, and gives them in order.
+  std::deque<Bytes> TakeHeartbeatsAfter(Position position);
   // Runs `check` as soon as the timeline reaches `position`.
   void WhenKnown(Position position, std::function<void()> check);
 
