@@ -151,6 +151,11 @@ TEST(Units, ReadsSizesRatesAndTimes) {
   EXPECT_EQ(ParseSize("64mib"), 64 * kMiB);
   EXPECT_EQ(ParseSize("4096"), 4096);
   EXPECT_EQ(ParseRate("8Mbit"), 1'000'000);
+  EXPECT_EQ(ParseRate("8MB/s"), 8'000'000);
+  for (const char* rate : {"100Mb/s", "1Gb/s", "100mb", "8Mib/s", "64 kb/s", "9600b/s", "0.1B/s"}) {
+    EXPECT_THROW(ParseRate(rate), Error) << rate;
+  }
+  EXPECT_THROW(ParseDuration("0.0001ms"), Error);
   EXPECT_EQ(ParseDuration("0.25s"), 250ms);
   EXPECT_EQ(ParseDuration("7d"), 168h);
   for (const char* bad : {"", "-1MB", "1,5GB", "nan", "inf", "5M", "1e3", "99999999999TiB"}) {

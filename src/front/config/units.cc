@@ -59,7 +59,9 @@ std::optional<uint64_t> ParseScaled(std::string_view text, std::span<const Unit>
   for (const Unit& unit : units) {
     if (Lowered(unit.name) != Lowered(name)) continue;
     const double value = number * static_cast<double>(unit.scale);
-    if (value >= 0 && value <= kLargestValue) return std::llround(value);
+    // Zero often means no limit.
+    const bool rounds_to_zero = value > 0 && value < 0.5;
+    if (value >= 0 && value <= kLargestValue && !rounds_to_zero) return std::llround(value);
   }
   return std::nullopt;
 }
@@ -88,7 +90,12 @@ uint64_t ParseSize(std::string_view text) {
 
 uint64_t ParseRate(std::string_view text) {
   const std::string_view amount = text.ends_with("/s") ? text.substr(0, text.size() - 2) : text;
-  if (const auto bytes = ParseScaled(amount, kSizeUnits)) return *bytes;
+  if (const auto bytes = ParseScaled(amount, kSizeUnits)) {
+    if (!amount.ends_with('b')) return *bytes;
+    Fail(Fault::kInvalid,
+         "'{}' could mean bits or bytes; write bits as in 100Mbit/s, and bytes as in 100MB/s",
+         text);
+  }
   if (const auto bytes = ParseScaled(amount, kBitUnits)) return *bytes;
   Fail(Fault::kInvalid, "'{}' is not a rate, such as 8MiB/s or 100Mbit/s", text);
 }

@@ -10,7 +10,7 @@ namespace harbor {
 
 // "512KiB", "1.5 GB", or a bare number of bytes.
 uint64_t ParseSize(std::string_view text);
-// Bytes a second, from "8MiB/s" or "100Mbit/s". The "/s" may be left out.
+// Bytes a second, from "8MiB/s" or "100Mbit/s". The "/s" may be left out. "Mb" is refused.
 uint64_t ParseRate(std::string_view text);
 // "250ms", "10min", "7d". Only zero needs no unit.
 Duration ParseDuration(std::string_view text);
