@@ -253,7 +253,7 @@ def reads_of(rig: Rig, site: str, record: Path, name: str) -> Figures:
 
 def scan_all(rig: Rig, site: str, keys: int) -> None:
     found = [key for node in rig.owners(site) for key in rig.client(node).scan_iter(count=1000)]
-    require(len(found) == len(set(found)) == keys, "SCAN returns each key once")
+    require(len(set(found)) == keys, "SCAN misses no key")
 
 
 def read_log(rig: Rig, site: str) -> float:

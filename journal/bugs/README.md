@@ -27,7 +27,6 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [Each promotion makes keys late by a message's delay (open)](promotions-make-keys-late.md)
 - [`recover` took another cluster's directory (open for files of 0.1.0)](recover-takes-another-clusters-directory.md)
 - [A command that is sent again counts twice (no fix exists)](resent-command-counts-twice.md)
-- [A scan does not hear of a move between two of its nodes (narrowed)](second-scan-on-a-connection-misses-a-move.md)
 - [A source forgot its peer's watermark when its log moved (partly open)](source-forgets-a-watermark-when-its-log-moves.md)
 - [An upgrade from 0.3.0 can leave an outage unmeasured (open)](standby-from-0.3.0-has-no-lead.md)
 - [A wait in a later packet can confirm before its unawaited write (no fix exists)](wait-in-a-later-packet-misses-its-write.md)
@@ -747,3 +746,5 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [A second reseed kept no copy of a log that the first had finished](second-reseed-keeps-no-copy-of-a-finished-log.md)
 - [A standby ignored a stream that could not be sure of its end](standby-ignores-a-streams-doubt.md)
 - [A standby with tight disks held back even its slowest log](tight-standby-holds-back-its-slowest-log.md)
+- [A scan did not hear of a move between two of its nodes](second-scan-on-a-connection-misses-a-move.md)
+- [A rate in megabits was read as megabytes](megabits-are-read-as-megabytes.md)

@@ -10,6 +10,9 @@
 
 **Test** `test_a_peer_that_answers_at_another_peers_address_is_not_taken_for_it`.
 
-**What remains** A peer that may lead can call in another's name. It gains nothing by that, since it may fill and depose under its own.
+**The other direction, fixed in 0.5.0** A peer that may lead could call in another's name. We had thought that it gained nothing, but a standby lets its primary fill an empty log first, and records it as its origin. Even a receiver could withdraw another peer's watermark.
+The server now gives each request the caller's `Signer`, and refuses a name for which that may not speak, by the same rule as above. A batch has only its sender's id, and only the log's owner knows the name for that. So the first node writes the signer into the route.
+Adding the name to each batch would not have done, since a sender of 0.4.1 leaves it out, and so could a hostile one. News, and the primary's word, are meant to be passed on, and stay unnamed.
+`PeerNames.*` and `test_a_peer_that_may_lead_cannot_ship_in_anothers_name` check it.
 
 **Cost** One lookup for each call between sites. A peer's second authority must be in the same file as its first.

@@ -16,3 +16,16 @@ Only a signature on each batch, which the peer stores, could tell those apart. T
 **Test** `Receiver.ThatClaimsLostEntriesStopsNoLogThatItHadConfirmed`, which failed before, and `OpenBug.AReceiverThatClaimsLostEntriesKeepsALogClosedAfterARestart`.
 
 **Cost** If a primary's running processes are put back, with their memory, a receiver no longer stops them.
+
+## Designs weighed for 0.5.0, none of them built
+
+A false claim either invents a term, or lengthens the last real one. The primary's disks are the same as if it were true, so the receiver must show something that only the primary can have made.
+
+| Design | Why it is not enough, or what it needs |
+| --- | --- |
+| Make each term's id a MAC. Receivers store terms already. | It stops invented terms, but not a longer last term. |
+| A MAC of each batch's term and position, which the receiver keeps in memory and stores now and then. | A true claim goes unheeded if both sites restart, which weakens a promise. |
+| The same MAC in the `Chunk`, which the sink and the landers store as it comes. | Sound. It must survive the merging of landed chunks, a takeover, a trim and a seed, and be checked by `Scales`. That changes takeover and trimming, so it needs the model first. |
+| The same MAC as a new kind of effect, which puts a row and passes every filter. | Sound, and flushes and seeds carry it unaided. But each commit and heartbeat writes a row, and a receiver whose state is not open cannot testify. |
+
+The key need not be in the TLS folder. One that is made at finalizing and kept in the settings survives any loss of a log's end, so operators would have no new step. A log that has no key heeds claims as it does now.

@@ -22,3 +22,5 @@ From level 3 a log also stores which positions it dropped, the last eight times 
 Reader X read position p before it was dropped, and reader Y read the new entry at p. That can be any position since the fork. Both reconnect from one host and ask for p + 1, in the same bytes.
 The manual of 0.4.0 promises Y its page, so X gets it too. A token in every reply would not help a program that does not send it back.
 `OpenBug.AReaderOfTheLogThatReconnectsWithNoTokenGoesOnAcrossAFork` is expected to fail.
+
+**Ended in 0.5.0** A reader with no token now [gets an error wherever the log may have forked](../waits-name-their-write.md#readers-of-a-log-with-no-token).

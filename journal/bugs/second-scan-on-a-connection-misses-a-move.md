@@ -1,4 +1,6 @@
-# A scan does not hear of a move between two of its nodes (narrowed)
+# A scan does not hear of a move between two of its nodes
+
+**Ended in 0.5.0** by [letting `SCAN` repeat keys](../scans-repeat.md), which deleted all that is described below. `Scans.*` and the scans of `test_moves_under_clients.py` check it.
 
 **Found by** a model testing the clients.
 

@@ -17,5 +17,5 @@
 A cursor of 14 digits cannot hold a name. It now holds 20 bits of the next member's place and 24 bits of a hash of its name, so any node finds the name in sets of up to 64 million members: `SetScanTest.ItGoesOnThoughEveryPageIsFromAnotherNode`.
 If the node has changed and another member has taken that place, the hash passes wrongly once in 16 million times, for each million members.
 
-**What is left** A scan that twice changes node just when its next member is removed or moved still gets the error: `OpenBugOfSets.AScanThatTwiceLosesBothItsNodeAndItsNextMemberGetsAnError`.
-Nothing then has the name, and going on by place is what missed members.
+**The second loss, fixed in 0.5.0** A scan that twice changed node just when its next member was removed or moved got an error. It now starts again every time: `SetScanTest.ItMissesNothingThoughItKeepsLosingBothItsNodeAndItsNextMember`.
+That ends unless the loss keeps recurring. In a set that is too large for anchors it would recur at each change of node, so that case still gets the error.

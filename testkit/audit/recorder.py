@@ -139,7 +139,7 @@ class Recorder:
         options = ("MATCH", key(lane, self._name + ".*"), "COUNT", 1000)
         start = now()
         [head] = checked(client.ask(slot, get))
-        # The reads show that this node had the log when it began. Later moves end the cursor.
+        # The reads show that this node had the log when it began. The cursor follows the log.
         _, (cursor, names), _ = checked(client.send(slot, get, ("SCAN", 0, *options), get))
         while cursor != b"0":
             if self._stop.is_set():
@@ -164,7 +164,7 @@ class Recorder:
         if mark is None or mark.last <= mark.watermark:
             return
         position = mark.watermark + 1
-        [page] = client.ask(slot_of(lane), ("HARBOR.LOG", mark.log, position, 1))
+        page = read_log(client, slot_of(lane), mark.log, position, 1)
         if not is_trimmed(page):
             checked([page])
         found = bool(page) and not is_trimmed(page) and page[0][0] == position
@@ -172,7 +172,7 @@ class Recorder:
         again = ask_watermark(client, peer, lane)
         if again and again.watermark == mark.watermark:
             self._record.add(events.Retention(mark.site, mark.start, now(), mark.log, position,
-                                              found, log_ended=page == [] or has_gone_back(page)))
+                                              found, log_ended=page == []))
 
     def _follow_log(self, client: Client, lane: str, cursor: list[int]) -> None:
         slot, log = slot_of(lane), self._logs[lane]
@@ -180,7 +180,7 @@ class Recorder:
         if not 0 < cursor[0] <= last + 1:
             cursor[0] = last + 1
         start = now()
-        [page] = client.ask(slot, ("HARBOR.LOG", log, cursor[0], 1000))
+        page = read_log(client, slot, log, cursor[0], 1000)
         if is_trimmed(page):
             cursor[0] = 0
         checked([page])
@@ -222,7 +222,7 @@ class Recorder:
     def _read_lease(self, client: Client, slot: int, name: str, deadline_ms: int) -> None:
         start = now()
         [(log, last)] = checked(client.ask(slot, ("HARBOR.POSITION", name)))
-        [page] = client.ask(slot, ("HARBOR.LOG", log, last, 1))
+        page = read_log(client, slot, log, last, 1)
         log_time_ms = page[0][1] if isinstance(page, list) and page else 0
         no_op = ("DEL", name + "-absent")
         before, *replies, after = client.send(
@@ -248,8 +248,10 @@ def ask_watermark(client: Client, peer: str, lane: str) -> events.Watermark | No
     return events.Watermark(client.site.name, start, now(), log, last, watermark)
 
 
-def has_gone_back(reply: Any) -> bool:
-    return isinstance(reply, ErrorReply) and reply.text.startswith("ERR the log has gone back")
+def read_log(client: Client, slot: int, log: int, first: int, count: int) -> Any:
+    """The entries, or the error. Each page is checked by itself, so it names no earlier one."""
+    [reply] = client.ask(slot, ("HARBOR.LOG", log, first, count, "AFTER", 0))
+    return reply if isinstance(reply, ErrorReply) else reply[1]
 
 
 def is_trimmed(reply: Any) -> bool:

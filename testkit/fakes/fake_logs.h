@@ -65,6 +65,7 @@ struct FakeStore {
   std::vector<std::shared_ptr<const Run>> runs;
   Position first = 1;
   std::map<Position, TermId> terms = {{0, TermId{}}};  // Each holds up to the next.
+  std::optional<Position> forked_at;
 };
 
 class FakeLog final : public ServedLog {
@@ -139,6 +140,10 @@ class FakeLog final : public ServedLog {
     return position <= last() ? std::prev(store_.terms.upper_bound(position))->second : TermId{};
   }
 
+  bool HasDropped(Position position) const override {
+    return store_.forked_at && *store_.forked_at <= position;
+  }
+
   std::optional<Position> Watermark(std::string_view peer) const override {
     ++watermark_reads;
     const auto found = watermarks_.find(peer);
@@ -199,6 +204,7 @@ class FakeLog final : public ServedLog {
   }
 
   void Commit(Job& job) {
+    workspace_->SetTerm(std::prev(store_.terms.upper_bound(last() + 1))->second);
     job.Run(workspace_->Begin(store_.rows, WallNow()));
     Finish(/*heartbeat=*/false);
   }

@@ -98,7 +98,11 @@ class Caller {
 class SessionTest : public testing::Test {
  protected:
   // The first use fixes `options`.
-  Node& node() { return node_ ? *node_ : node_.emplace(router, options); }
+  Node& node() {
+    if (!node_)
+      node_.emplace(router, options).scan_help.shown_here = [this] { return ShownHere(); };
+    return *node_;
+  }
   Caller& Connect() { return callers_.emplace_back(world, node()); }
 
   sim::World world;
@@ -109,6 +113,14 @@ class SessionTest : public testing::Test {
   }};
 
  private:
+  Task<std::vector<Truth>> ShownHere() {
+    std::vector<Truth> shown;
+    for (const LogId log : {LogId{0}, LogId{1}}) {
+      shown.push_back(router.view().OwnerOf(log).node == router.self() ? Truth::kYes : Truth::kNo);
+    }
+    co_return shown;
+  }
+
   std::optional<Node> node_;
   std::list<Caller> callers_;
 };

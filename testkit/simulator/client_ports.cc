@@ -1,5 +1,6 @@
 #include "testkit/simulator/client_ports.h"
 
+#include "front/resp/fellow_ports.h"
 #include "front/resp/session/session.h"
 #include "node/requests/peer_catch_up.h"
 
@@ -18,6 +19,20 @@ constexpr std::string_view kPasswordHash =
 Task<ClientPorts::Replies> ClientPorts::Exchange(Node& node, User user,
                                                  std::vector<load::Command> commands) {
   return node.machine.Call(Converse(node, user, std::move(commands)));
+}
+
+void ClientPorts::Join(Site& site) {
+  for (Node& node : site.nodes()) {
+    if (node.core != nullptr) node.machine.Spawn(JoinFellows(node));
+  }
+}
+
+Task<> ClientPorts::JoinFellows(Node& node) {
+  resp::Node& port = PortOf(node);
+  if (port.scan_help.shown_here) co_return;
+  auto fellows = std::make_unique<resp::FellowPorts>(node.core->cluster(), node.core->server());
+  fellows->Connect(port, std::nullopt);
+  node.machine.Own(std::move(fellows));
 }
 
 resp::Node& ClientPorts::PortOf(Node& node) {

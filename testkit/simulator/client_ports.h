@@ -20,9 +20,13 @@ class ClientPorts {
   // the connection, and throws kUnreachable if its process is not running or ends.
   Task<Replies> Exchange(Node& node, User user, std::vector<load::Command> commands);
 
+  // Has the ports of the site's running nodes call each other, as in real processes.
+  void Join(Site& site);
+
  private:
   // These run on the node.
   Task<Replies> Converse(Node& node, User user, std::vector<load::Command> commands);
+  Task<> JoinFellows(Node& node);
   resp::Node& PortOf(Node& node);
 
   std::map<const Node*, std::weak_ptr<resp::Node>> ports_;

@@ -15,6 +15,7 @@ METHOD = re.compile(r'\bkMethod =\s+"(.+?)"')
 FIELD_LIST = re.compile(r"\b(?:HARBOR_FIELDS\(|use\(|PackFields\(packer, )(.*?)\);", re.DOTALL)
 VERSION = re.compile(r"constexpr uint\d+_t (k\w*Version) = (\d+);")
 ETCD_KEY = re.compile(r'"(harbor/[^"]+)"|"(\{\}[^"]+)", kViewPrefix')
+RETIRED = re.compile(r"\bkRetiredMethods =(.*?);", re.DOTALL)
 SCOPES = (CursorKind.NAMESPACE, CursorKind.STRUCT_DECL, CursorKind.CLASS_DECL,
           CursorKind.CLASS_TEMPLATE)
 
@@ -122,4 +123,6 @@ def find_records(source: Path) -> Snapshot:
                                "declare it outside functions, with fields of its own")
         snapshot.update({f"version {file.stem}.{name}": n for name, n in VERSION.findall(text)})
         snapshot.update({f"key {''.join(key)}": "" for key in ETCD_KEY.findall(text)})
+        retired = re.findall(r'"(.+?)"', "".join(RETIRED.findall(text)))
+        snapshot.update({f"retired {method}": "" for method in retired})
     return snapshot

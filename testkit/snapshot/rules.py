@@ -1,5 +1,6 @@
 """A snapshot as text, and the changes to it that the release before could not read."""
 
+import re
 from collections.abc import Iterator
 
 # Each line's subject, such as "record Member 3", and what it is, such as "string link_address".
@@ -22,11 +23,31 @@ def from_text(text: str) -> Snapshot:
     return {subject: value for subject, _, value in lines}
 
 
+def retired_parts(released: Snapshot, present: Snapshot) -> set[str]:
+    """What may go: the methods that are declared as retired, and the types that they led to."""
+    parts = {subject for subject in released if subject.startswith("retired ")}
+    unseen = [subject.replace("retired", "method", 1) for subject in present
+              if subject.startswith("retired ")]
+    while unseen:
+        subject = unseen.pop()
+        if subject in parts or subject not in released:
+            continue
+        parts.add(subject)
+        for name in re.findall(r"[\w:]+", released[subject]):
+            # A type that stays must stay whole.
+            if f"record {name}" not in present and f"enum {name}" not in present:
+                unseen += [other for other in released if other.split()[:2] in
+                           (["record", name], ["enum", name])]
+    return parts
+
+
 def breaks(released: Snapshot, present: Snapshot) -> Iterator[str]:
     """Why nodes of the two could not serve together."""
+    may_go = retired_parts(released, present)
     for subject, value in released.items():
         if subject not in present:
-            yield f"{subject} is gone"
+            if subject not in may_go:
+                yield f"{subject} is gone"
         elif present[subject] != value and subject != "ceiling":
             yield f"{subject} was `{value}`, and is `{present[subject]}`"
 

@@ -15,6 +15,7 @@ void Fabric::Heal() {
 }
 
 Host& Fabric::AddHost(std::string name, std::string site) {
+  sites_.insert(site);
   const auto [place, added] = hosts_.emplace(name, Host{name, std::move(site), hosts_.size()});
   HARBOR_CHECK(added);
   by_ip_[name] = &place->second;

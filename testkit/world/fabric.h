@@ -58,6 +58,9 @@ class Fabric {
 
   // Pairs of sites, of which the first trusts the second only to receive.
   std::set<std::pair<std::string, std::string>> receivers;
+  // Pairs of sites, of which the first is trusted under the name of the second too.
+  std::set<std::pair<std::string, std::string>> namesakes;
+  const std::set<std::string>& sites() const { return sites_; }
 
   // Each side is the name of a machine or of a site. Some messages caught by a cut are lost, and
   // others arrive after it heals, as TCP would have it.
@@ -80,6 +83,7 @@ class Fabric {
   Scheduler& scheduler_;
   SimLoop& loop_;
   std::map<std::string, Host, std::less<>> hosts_;
+  std::set<std::string> sites_;
   std::map<std::string, Host*, std::less<>> by_ip_;
   std::set<std::pair<std::string, std::string>> cuts_;
   std::map<std::tuple<size_t, size_t, Priority>, Instant> last_arrival_;

@@ -66,8 +66,15 @@ void SimNetwork::Accept(const std::shared_ptr<Exchange>& call) {
 
 Task<> SimNetwork::Handle(uint64_t number) {
   const std::shared_ptr<Exchange> call = unanswered_.at(number);
-  Trust caller = IsReceiver(call->from.site) ? Trust::kReceiver : Trust::kPeerCluster;
-  if (call->from.site == host_.site) caller = Trust::kOwnCluster;
+  Signer caller{IsReceiver(call->from.site) ? Trust::kReceiver : Trust::kPeerCluster};
+  if (call->from.site == host_.site) {
+    caller.trust = Trust::kOwnCluster;
+  } else {
+    for (const std::string& site : fabric_.sites()) {
+      caller.is_of[site] =
+          site == call->from.site || fabric_.namesakes.contains({call->from.site, site});
+    }
+  }
   auto reply = co_await Try(server_->Dispatch(call->envelope, call->method, call->body, caller));
   if (loop_.stopped()) co_return;
   unanswered_.erase(number);

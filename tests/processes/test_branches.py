@@ -83,8 +83,10 @@ def test_a_drill_beside_the_mirror(start_pair):
     assert holds(ClusterClient(create(run, "drill")), b"new ")
 
 
-def test_a_scan_of_a_branch_fails_with_an_outdated_slot_map(start_pair):
+def test_a_scan_of_a_branch_misses_nothing_with_an_outdated_slot_map(start_pair):
     pair = start_pair(primary=3, dr=15, logs=15, link_rtt_ms=2)
+    keys = {b"pay:%d" % number for number in range(400)}
+    pair.client("primary").pipeline([("SET", key, 1) for key in keys])
     pair.wait_mirrored()
     addresses = create(lambda *args: pair.run("dr", *args), "drill")
     leaving = pair.processes("dr", "node")[-1]
@@ -96,19 +98,16 @@ def test_a_scan_of_a_branch_fails_with_an_outdated_slot_map(start_pair):
 
     def scan(address):
         with Connection(address) as node:
-            try:
-                return node.call("SCAN", 0)
-            except ReplyError as error:
-                return str(error)
+            cursor, found = node.call("SCAN", 0, "COUNT", 1000)
+            assert cursor == b"0"
+            return found
 
     pair.kill(leaving["name"])
     wait_until(lambda: len(owners_in_the_map()) == 14, "a map without that node")
     staying = owners_in_the_map()
     pair.start(leaving["name"])
-    wait_until(lambda: any("your slot map lacks" in scan(address) for address in staying),
-               "the outdated map to fail scans")
-    wait_until(lambda: len(owners_in_the_map()) == 15
-               and all(scan(address) == [b"0", []] for address in addresses), "the new map to pass")
+    wait_until(lambda: len(owners_in_the_map()) == 15, "a log to go to that node")
+    assert {key for address in staying for key in scan(address)} == keys
 
 
 def test_the_example_runs_unchanged_on_a_branch(init_site, tmp_path):

@@ -58,15 +58,8 @@ def redis_py(address, **options):
 
 
 def scan(address, pattern, count):
-    """Starts again, with a new slot map, while logs are due to move to a node that has returned."""
-    def whole_scan():
-        try:
-            return [list(redis_py(address).scan_iter(pattern, count=count))]
-        except redis.ResponseError as error:
-            assert "logs are moving" in str(error)
-            return None
-
-    return wait_until(whole_scan, "logs to stay")[0]
+    """Keys may repeat, since logs have moved."""
+    return set(redis_py(address).scan_iter(pattern, count=count))
 
 
 def test_redis_cli_follows_redirects_and_outlives_an_owner(site):

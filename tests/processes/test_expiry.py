@@ -25,7 +25,7 @@ def test_a_key_outlives_its_deadline_on_a_standby_only_while_the_link_is_cut(sta
 
 def effects_in_log(client, first=1):
     effects = []
-    while entries := client.call("HARBOR.LOG", 0, first, 1000, key=""):
+    while entries := client.call("HARBOR.LOG", 0, first, 1000, "AFTER", 0, key="")[1]:
         effects += [effect for entry in entries for effect in entry[2]]
         first = entries[-1][0] + 1
     return effects

@@ -118,7 +118,7 @@ def test_dbsize_never_leaves_out_a_log_that_goes_to_the_other_site(init_site, tm
         switched.result()
 
 
-def test_a_scan_is_judged_by_the_slot_map_that_the_standby_gave(init_site, tmp_path):
+def test_a_scan_misses_nothing_with_an_outdated_slot_map_that_the_standby_gave(init_site, tmp_path):
     sites = Sites(init_site, tmp_path)
     sites.await_roles(sites.east, sites.dr)
     *staying, leaving = sites.east.processes("node")
@@ -135,12 +135,16 @@ def test_a_scan_is_judged_by_the_slot_map_that_the_standby_gave(init_site, tmp_p
         ranges = call(sites.dr.processes("node")[0], "CLUSTER", "SLOTS")
         return 0 if isinstance(ranges, str) else len({owner[1] for _, _, owner in ranges})
 
-    def scans():
-        return [call(node, "SCAN", 0) for node in staying]
+    def scan(node):
+        cursor, found = call(node, "SCAN", 0, "COUNT", 1000)
+        assert cursor == b"0"
+        return found
 
+    keys = {b"pay:%d" % number for number in range(40)}
+    for key in keys:
+        wait_until(lambda: any(call(node, "SET", key, 1) == "OK" for node in [*staying, leaving]))
     sites.east.kill(leaving["name"])
     wait_until(lambda: owners_in_the_standbys_map() == 3, "a map without that node")
     sites.east.start(leaving)
-    wait_until(lambda: "your slot map lacks" in str(scans()), "the outdated map to fail scans")
-    wait_until(lambda: owners_in_the_standbys_map() == 4 and scans() == 3 * [[b"0", []]],
-               "the whole map to pass")
+    wait_until(lambda: owners_in_the_standbys_map() == 4, "a log to go to that node")
+    assert {key for node in staying for key in scan(node)} == keys

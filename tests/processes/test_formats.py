@@ -74,6 +74,17 @@ def test_a_change_that_the_last_release_could_not_read_fails(snapshot_with, old,
     assert problem in "\n".join(breaks(snapshot_with(), snapshot_with(old, new)))
 
 
+def test_a_method_goes_only_if_it_is_retired_and_takes_only_its_own_types(snapshot_with):
+    released = snapshot_with()
+    get = SOURCE[SOURCE.index("struct Get"):SOURCE.index("// More.")]
+    assert "method note.get is gone" in breaks(released, snapshot_with(get, ""))
+    retired = snapshot_with(get, 'constexpr const char* kRetiredMethods =\n "note.get";')
+    assert not any(breaks(released, retired))
+    assert not any(breaks(retired, snapshot_with(get, "")))
+    del retired["record Note 2"]
+    assert list(breaks(released, retired)) == ["record Note 2 is gone"]
+
+
 def test_new_values_and_effects_need_a_new_level(snapshot_with):
     released = snapshot_with()
     later = snapshot_with("kSad }", "kSad, kCross }") | {"ceiling": "3"}

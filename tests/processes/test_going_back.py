@@ -129,21 +129,15 @@ def test_a_connection_does_not_page_on_from_an_entry_that_was_dropped(start_pair
         pair.run("primary", "rejoin", "--from", "dr", "--export", pair.dir / "lost.jsonl")
         pair.wait_mirrored("dr", "primary")
         for page in ((last + 1, 1), (last + 1, 1), (last, 1, 1), (middle + 1, 1)):
-            assert "has gone back" in wait_until(lambda: refusal_once_owner(page))
+            assert "another entry may" in wait_until(lambda: refusal_once_owner(page))
 
-    def refusals_of_a_new_connection():
-        for node in pair.processes("primary", "node"):
-            with Connection(node["client"]) as connection, suppress(ReplyError):
-                refusals = [""]
-                try:
-                    connection.call("HARBOR.LOG", 0, last + 1, 1)
-                except ReplyError as refusal:
-                    refusals = [str(refusal)]
-                pages = [connection.call("HARBOR.LOG", 0, first, 1) for first in (last, last + 1)]
-                assert list(map(len, pages)) == [1, 1]
-                return [text for text in refusals if not text.startswith(("MOVED", "CLUSTERDOWN"))]
-
-    assert "may have had another entry" in wait_until(refusals_of_a_new_connection)[0]
+    for cluster in ("primary", "dr"):
+        client = pair.client(cluster)
+        for _ in range(2):
+            with pytest.raises(ReplyError, match="another entry may have had position"):
+                client.call("HARBOR.LOG", 0, last + 1, 1, key="pay")
+            assert len(client.call("HARBOR.LOG", 0, last, 2, "AFTER", 0, key="pay")[1]) == 2
+        assert len(client.call("HARBOR.LOG", 0, 1, 1, key="pay")) == 1
 
 
 def test_a_deposed_primary_shows_neither_its_log_nor_its_position(start_pair):

@@ -1,13 +1,14 @@
 """Watches, scans and imports that a log moves or goes back under give no wrong answer."""
 
+import itertools
 import json
 import signal
 import subprocess
-from contextlib import suppress
 
 import pytest
+from redis.cluster import RedisCluster
 
-from harness import ROOT, Connection, ReplyError, slot_of, wait_until
+from harness import ROOT, slot_of, wait_until
 from harness.imports import follow
 from harness.sources import assert_same, call, contents_of_harbor
 
@@ -17,7 +18,6 @@ def site(init_site):
     site = init_site("east", "--role", "primary", "--nodes", 4, "--code", "3x", "--logs", 8)
     site.start_all()
     wait_until(lambda: is_balanced(site), "a balance")
-    call(min(nodes(site).values()), "CLUSTER", "SLOTS")
     return site
 
 
@@ -83,50 +83,78 @@ def debit_across(site, fault, watches_more=False):
         wait_until(lambda: [step("watch"), step("read"), step("debit")][2] == [[None, 0]])
 
 
-def scan(site, name, count):
-    with suppress(ReplyError), Connection(nodes(site)[name]) as connection:
-        return connection.call("SCAN", 0, "COUNT", count)
+def fill(site):
+    keys = {f"pay:{number}" for number in range(400)}
+    site.client().pipeline([("SET", key, 1) for key in keys])
+    return keys
 
 
-def await_scans(site):
-    def all_owners_scan():
-        names = set(owners(site))
-        return names <= set(site.running) and all([scan(site, name, 1) for name in names])
-
-    wait_until(all_owners_scan, "the moves' end")
+def scan(address):
+    cursor, found = 0, set()
+    while cursor != b"0":
+        cursor, page = call(address, "SCAN", cursor, "COUNT", 50)
+        found |= {key.decode() for key in page}
+    return found
 
 
 def bring_back(site, process):
     site.start(process)
     wait_until(lambda: is_balanced(site), "a balance")
-    await_scans(site)
 
 
-@pytest.mark.parametrize("first_stops", [False, True])
-def test_a_scan_that_a_move_overtook_fails_on_a_new_connection(site, first_stops):
-    returning, *others = nodes(site)
+def test_a_scan_with_a_map_that_lacks_a_node_misses_nothing(site):
+    keys = fill(site)
+    returning, first, *others = nodes(site)
     stop(site, returning)
-    await_scans(site)
-    first, _, loser = sorted(others, key=owners(site).count)
-    wait_until(lambda: scan(site, first, 1000))
+    site.wait_serving()
+    found = scan(nodes(site)[first])
     bring_back(site, site.processes("node")[0])
-    if first_stops:
-        stop(site, first)
-        await_scans(site)
-    assert scan(site, loser, 1000) is None
-    wait_until(lambda: scan(site, loser, 1000))
+    assert found.union(*[scan(nodes(site)[name]) for name in others]) == keys
 
 
-def test_a_scan_that_a_restart_overtook_fails_in_either_order(site):
-    restarted, *others = nodes(site)
-    wait_until(lambda: scan(site, restarted, 1000))
-    wait_until(lambda: scan(site, others[0], 2000))
-    stop(site, restarted)
-    await_scans(site)
-    loser = max(others, key=owners(site).count)
-    bring_back(site, site.processes("node")[0])
-    assert [scan(site, loser, 1000), scan(site, restarted, 2000)] == [None, None]
-    wait_until(lambda: scan(site, loser, 1000) and scan(site, restarted, 2000))
+@pytest.mark.parametrize("end", ["stop", "kill"])
+def test_a_scan_misses_nothing_though_its_last_node_restarts_without_logs(site, end):
+    keys = fill(site)
+    last, *others = nodes(site)
+    found = set().union(*[scan(nodes(site)[name]) for name in others])
+    site.run("nodes", "drain", last)
+    wait_until(lambda: last not in owners(site), "its logs to leave")
+    FAULTS[end](site, last)
+    site.start(site.processes("node")[0])
+    site.wait_all_up()
+    assert found | scan(nodes(site)[last]) == keys
+
+
+def test_the_scan_of_redis_py_goes_on_through_moves(site):
+    keys = fill(site)
+    host, port = min(nodes(site).values()).split(":")
+    pages = RedisCluster(host=host, port=int(port), decode_responses=True).scan_iter(count=5)
+    found = set()
+    for name in nodes(site):
+        found |= set(itertools.islice(pages, 60))
+        site.run("nodes", "drain", name)
+        wait_until(lambda: name not in owners(site), "its logs to leave")
+        found |= set(itertools.islice(pages, 20))
+        site.run("nodes", "drain", name, "--cancel")
+    assert found.union(pages) == keys
+
+
+@pytest.mark.parametrize("library", ["ioredis", "node-redis", "glide"])
+def test_a_librarys_scan_misses_no_log_that_comes_to_the_node_which_it_is_scanning(site, library):
+    keys = fill(site)
+    program = ["timeout", "120", "node", ROOT / "tests/processes/clients/scans.js", library]
+    with subprocess.Popen([*program, min(nodes(site).values())], bufsize=1, text=True,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as scanner:
+        def page():
+            print(file=scanner.stdin)
+            return json.loads(scanner.stdout.readline())
+
+        found = page()
+        scanned = owners(site)[slot_of(found[0]) * 8 // 16384]
+        drained = next(name for name in nodes(site) if name != scanned)
+        site.run("nodes", "drain", drained)
+        wait_until(lambda: drained not in owners(site), "its logs to leave")
+        assert set(found).union(*iter(page, None)) == keys
 
 
 def test_an_import_notices_that_its_source_has_dropped_a_write(start_pair, target):

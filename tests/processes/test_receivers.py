@@ -134,6 +134,20 @@ def test_a_peer_that_answers_at_another_peers_address_is_not_taken_for_it(
         assert east.status()["role"] == "primary"
 
 
+def test_a_peer_that_may_lead_cannot_ship_in_anothers_name(init_site, sites):
+    east, audit = sites
+    east.run("peer", "add", "audit")
+    east.wait_mirrored("audit")
+    real = init_site("real", "--role", "primary", "--code", "3x", "--nodes", 3, "--logs", 1)
+    audit.run("certs", "trust", "other", east.tls_dir / "ca.crt", "--may-lead")
+    audit.run("certs", "trust", "east", real.tls_dir / "ca.crt", "--may-lead")
+    wait_until(lambda: "certificate for the name east" in str(east.status()))
+    client = east.client()
+    client.call("SET", "pay:2", "20")
+    assert client.call("HARBOR.WAIT", "pay:2", 1500) == 0
+    assert audit.client().call("GET", "pay:2") is None
+
+
 def test_a_peer_with_a_filter_in_the_clusters_file_only_receives(sites):
     east, audit = sites
     with east.config.open("a") as file:

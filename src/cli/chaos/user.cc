@@ -311,10 +311,10 @@ void User::Inspect(uint32_t log) {
 
 bool User::ReadEntries(Site& site, uint32_t log, Position from) {
   const Answer answer =
-      Ask(site, log, {{"HARBOR.LOG", std::to_string(log), std::to_string(from), "8"}});
+      Ask(site, log, {{"HARBOR.LOG", std::to_string(log), std::to_string(from), "8", "AFTER", "0"}});
   if (!answer.done()) return problem_.find("is trimmed") == std::string::npos;
   int64_t time_ms = 0;
-  for (const Reply& entry : answer.last().items) {
+  for (const Reply& entry : answer.last().At(1).items) {
     if (entry.At(0).AsInteger() != int64_t(from) || entry.At(1).AsInteger() < time_ms) {
       Fail(Fault::kCorrupt, "{} gave {} as entry {}", site.name(), entry.Describe(), from);
     }

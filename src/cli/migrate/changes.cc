@@ -139,26 +139,37 @@ class LogTails {
   }
 
   bool ReadPage(size_t log, const NoteKey& note) {
-    const Reply page =
-        client_.Ask(Question(ends_[log].slot, {"HARBOR.LOG", std::to_string(log),
-                                               std::to_string(read_through_[log] + 1), "4096"}));
+    const uint32_t slot = ends_[log].slot;
+    const std::string number = std::to_string(log);
+    const std::string from = std::to_string(read_through_[log] + 1);
+    // The era guards against forks.
+    const Reply page = client_.Ask(
+        takes_tokens_ ? Question(slot, {"HARBOR.LOG", number, from, "4096", "AFTER", "0"})
+                      : Question(slot, {"HARBOR.LOG", number, from, "4096"}));
+    // Releases before 0.4.1 know none.
+    if (takes_tokens_ && page.IsError() && page.text.starts_with("ERR wrong number")) {
+      takes_tokens_ = false;
+      return ReadPage(log, note);
+    }
     if (page.IsError()) {
       Fail(page.IsRefusal() ? Fault::kRefused : Fault::kUnavailable,
            "the source answered HARBOR.LOG with {}", page.Describe());
     }
-    for (const Reply& entry : page.items) {
+    const std::vector<Reply>& entries = (takes_tokens_ ? page.At(1) : page).items;
+    for (const Reply& entry : entries) {
       read_through_[log] = entry.At(0).AsInteger();
       for (const Reply& effect : entry.At(2).items) {
         note(effect.At(1).text);
       }
     }
-    return !page.items.empty();
+    return !entries.empty();
   }
 
   SourceClient client_;
   std::vector<Question> ends_;
   std::vector<Question> eras_;
   Bytes era_;
+  bool takes_tokens_ = true;
   std::vector<int64_t> read_through_;
 };
 

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "cli/operate/recorded_change.h"
+#include "cluster/members/placement/former_owners.h"
 #include "cluster/members/placement/giving_way.h"
 #include "cluster/members/placement/landing_streams.h"
 #include "core/runtime/backoff.h"
@@ -63,7 +64,8 @@ Task<> CreateLogs(Site& site, const Branch& branch) {
     const std::vector<NodeId> nodes = FirstOwners(view);
     for (uint32_t parent = 0; parent < settings.logs; ++parent) {
       const LogId log = branch.LogFor(LogId{parent});
-      const Owner first{nodes[parent % nodes.size()], Epoch{Raw(view.OwnerOf(log).epoch) + 1}};
+      const Owner first = FirstOwner(settings, nodes[parent % nodes.size()],
+                                     Epoch{Raw(view.OwnerOf(log).epoch) + 1});
       create.put.emplace_back(OwnerKey(log), PackMeta(first));
       create.put.emplace_back(PointerKey(log), "");
     }

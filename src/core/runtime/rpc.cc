@@ -14,6 +14,12 @@ constexpr auto kForReceivers = std::to_array<std::string_view>(
     {"mirror.locate", "mirror.levels", "mirror.recall", "mirror.primary", "mirror.is_leading",
      "mirror.awaited", "mirror.lost"});
 
+// The release before still calls these, and must be able to go on when they are refused. They fail
+// otherwise than an unknown method, which a caller may take for a release that has nothing to say.
+constexpr auto kRetiredMethods =
+    std::to_array<std::string_view>({"clients.copy_scans", "clients.map_reads", "clients.scans",
+                                     "clients.visits", "mirror.map_reads"});
+
 template <class Id>
 bool Mismatch(Id named, Id actual) {
   return named != Id{} && named != actual;
@@ -39,17 +45,22 @@ void RpcServer::CheckEnvelope(const Envelope& envelope, std::string_view method)
   }
 }
 
-Task<Bytes> RpcServer::Dispatch(Envelope envelope, std::string method, Bytes body, Trust caller) {
-  if (caller != Trust::kOwnCluster && !CrossesClusters(method)) {
+Task<Bytes> RpcServer::Dispatch(Envelope envelope, std::string method, Bytes body, Signer caller) {
+  if (caller.trust != Trust::kOwnCluster && !CrossesClusters(method)) {
     Fail(Fault::kRefused, "a peer cluster's certificate may not call {}", method);
   }
-  if (caller == Trust::kReceiver && std::ranges::count(kForReceivers, method) == 0) {
+  if (caller.trust == Trust::kReceiver && std::ranges::count(kForReceivers, method) == 0) {
     Fail(Fault::kRefused, "the peer trusts this cluster only to receive data");
   }
   CheckEnvelope(envelope, method);
   const auto found = methods_.find(method);
-  if (found == methods_.end()) Fail(Fault::kUnavailable, "this node does not serve {}", method);
-  Task<Bytes> reply = found->second(body);
+  if (found == methods_.end()) {
+    if (std::ranges::count(kRetiredMethods, method) > 0) {
+      Fail(Fault::kRefused, "this node no longer serves {}", method);
+    }
+    Fail(Fault::kUnavailable, "this node does not serve {}", method);
+  }
+  Task<Bytes> reply = found->second(body, caller);
   Bytes().swap(body);
   co_return co_await reply;
 }

@@ -20,11 +20,15 @@ constexpr bool CrossesClusters(std::string_view method) { return method.starts_w
 // The methods of one node.
 class RpcServer {
  public:
-  // `handler` takes a Request by value and returns Task<Request::Reply>.
+  // `handler` takes a Request by value and returns Task<Request::Reply>. A request that names its
+  // sender has `CheckSender(const Signer&)`, which runs first and may throw.
   template <class Request, class Handler>
   void Handle(Handler handler) {
-    methods_[std::string(Request::kMethod)] = [handler](BytesView body) {
-      return PackReply(handler(Unpack<Request>(body)));
+    methods_[std::string(Request::kMethod)] = [handler](BytesView body,
+                                                        [[maybe_unused]] const Signer& caller) {
+      auto request = Unpack<Request>(body);
+      if constexpr (requires { request.CheckSender(caller); }) request.CheckSender(caller);
+      return PackReply(handler(std::move(request)));
     };
   }
 
@@ -36,7 +40,7 @@ class RpcServer {
   }
 
   // A request that is meant for another party fails with kUnreachable, as if nobody were here.
-  Task<Bytes> Dispatch(Envelope envelope, std::string method, Bytes body, Trust caller);
+  Task<Bytes> Dispatch(Envelope envelope, std::string method, Bytes body, Signer caller);
 
  private:
   void CheckEnvelope(const Envelope& envelope, std::string_view method) const;
@@ -52,7 +56,7 @@ class RpcServer {
 
   Party self_;
   std::function<bool(const Party&)> is_superseded_;
-  std::map<std::string, std::function<Task<Bytes>(BytesView)>, std::less<>> methods_;
+  std::map<std::string, std::function<Task<Bytes>(BytesView, const Signer&)>, std::less<>> methods_;
 };
 
 struct CallOptions {

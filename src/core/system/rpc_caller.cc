@@ -166,7 +166,7 @@ class RpcCaller::Connection final : public RpcConnection {
   }
 
   bool IsOtherThan(const std::string& peer) const {
-    return !peer.empty() && !channel_->MaySpeakFor(peer);
+    return !peer.empty() && !channel_->signer().MaySpeakFor(peer);
   }
 
   // As if nobody were there, since callers take a refusal for the peer's own word.

@@ -21,15 +21,16 @@ void RpcHandlers::Serve(RpcServer* server) {
   if (server == nullptr) scope_.Cancel();
 }
 
-void RpcHandlers::Start(WireMessage request, Trust caller, Respond respond) {
+void RpcHandlers::Start(WireMessage request, Signer caller, Respond respond) {
   if (!Admit(request, respond)) return;
-  scope_.Spawn(Run(std::move(request), caller, /*wait_first=*/false, std::move(respond)));
+  scope_.Spawn(
+      Run(std::move(request), std::move(caller), /*wait_first=*/false, std::move(respond)));
 }
 
 void RpcHandlers::StartSoon(WireMessage request, Respond respond) {
   if (!Admit(request, respond)) return;
   scope_.Spawn(
-      Run(std::move(request), Trust::kOwnCluster, /*wait_first=*/true, std::move(respond)));
+      Run(std::move(request), {Trust::kOwnCluster}, /*wait_first=*/true, std::move(respond)));
   soon_.Notify();
 }
 
@@ -46,7 +47,7 @@ bool RpcHandlers::Admit(const WireMessage& request, const Respond& respond) cons
   return true;
 }
 
-Task<> RpcHandlers::Run(WireMessage request, Trust caller, bool wait_first, Respond respond) {
+Task<> RpcHandlers::Run(WireMessage request, Signer caller, bool wait_first, Respond respond) {
   // Also acts if the handler is cancelled.
   struct Ending {
     size_t& running_bytes;
@@ -63,7 +64,7 @@ Task<> RpcHandlers::Run(WireMessage request, Trust caller, bool wait_first, Resp
   if (wait_first) co_await soon_.Wait();
   try {
     Bytes reply = co_await server_->Dispatch(request.envelope, std::move(request.method),
-                                             std::move(request.body), caller);
+                                             std::move(request.body), std::move(caller));
     if (reply.size() > kMaxMessageBytes) {
       Fail(Fault::kInvalid, "a reply of {} bytes is over the limit of {}", reply.size(),
            kMaxMessageBytes);

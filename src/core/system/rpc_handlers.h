@@ -15,13 +15,13 @@ class RpcHandlers {
   void Serve(RpcServer* server);
   Party self() const { return server_ != nullptr ? server_->self() : Party{}; }
   // Runs the handler at once, until it first waits.
-  void Start(WireMessage request, Trust caller, Respond respond);
+  void Start(WireMessage request, Signer caller, Respond respond);
   // For a node's calls to itself: starts the handler from the loop, not within the caller.
   void StartSoon(WireMessage request, Respond respond);
 
  private:
   bool Admit(const WireMessage& request, const Respond& respond) const;
-  Task<> Run(WireMessage request, Trust caller, bool wait_first, Respond respond);
+  Task<> Run(WireMessage request, Signer caller, bool wait_first, Respond respond);
 
   RpcServer* server_ = nullptr;
   size_t running_bytes_ = 0;

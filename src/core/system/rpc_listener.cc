@@ -48,7 +48,9 @@ class RpcListener::Connection final : public RpcConnection {
                     priority = request.priority](Result<Bytes> result) {
       if (const auto self = weak.lock()) self->Reply(call, priority, std::move(result));
     };
-    listener_.handlers_.Start(std::move(request), trust_, std::move(respond));
+    Signer caller{trust_};
+    if (trust_ != Trust::kOwnCluster) caller.is_of = channel_->signer().is_of;
+    listener_.handlers_.Start(std::move(request), std::move(caller), std::move(respond));
   }
 
   void Reply(uint64_t call, Priority priority, Result<Bytes> result) {

@@ -166,9 +166,9 @@ TlsChannel::Trust TlsChannel::trust() const {
   return root != nullptr ? credentials_.TrustIn(root) : Trust::kNone;
 }
 
-bool TlsChannel::MaySpeakFor(std::string_view cluster) const {
+Signer TlsChannel::signer() const {
   const X509* root = VerifiedRoot(ssl_.get());
-  return root != nullptr && credentials_.MaySpeakFor(root, cluster);
+  return root != nullptr ? credentials_.SignerOf(root) : Signer{};
 }
 
 void TlsChannel::AwaitReadable() {

@@ -56,7 +56,7 @@ class TlsChannel : public std::enable_shared_from_this<TlsChannel> {
   bool tls_failed() const { return tls_failed_; }
   // By the authorities that are loaded now. Only once secured.
   Trust trust() const;
-  bool MaySpeakFor(std::string_view cluster) const;
+  Signer signer() const;
   // When the last byte arrived, or else when the channel was made.
   Instant last_heard() const { return last_heard_; }
 

@@ -233,13 +233,12 @@ bool TlsCredentials::IsReceiver(std::string_view cluster) const {
   return std::ranges::count(loaded_->receivers, cluster) > 0;
 }
 
-bool TlsCredentials::MaySpeakFor(const X509* root, std::string_view cluster) const {
-  const Trust trust = TrustIn(root);
-  // Clusters may share an authority.
-  if (trust == Trust::kOwnCluster) return true;
-  const auto named = loaded_->roots_by_name.find(cluster);
-  if (named == loaded_->roots_by_name.end()) return trust == Trust::kPeerCluster;
-  return Contains(named->second, root);
+Signer TlsCredentials::SignerOf(const X509* root) const {
+  Signer signer{TrustIn(root)};
+  for (const auto& [name, roots] : loaded_->roots_by_name) {
+    signer.is_of[name] = Contains(roots, root);
+  }
+  return signer;
 }
 
 WallMs TlsCredentials::Expiry() const { return loaded_->expiry_ms; }

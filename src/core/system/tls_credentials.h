@@ -44,9 +44,8 @@ class TlsCredentials {
   Trust TrustIn(const x509_st* root) const;
   // Whether the peer's file of that name says that it only receives. See peer_right.h.
   bool IsReceiver(std::string_view cluster) const;
-  // Whether such a chain may speak for that cluster. If no file bears its name, as when they were
-  // named by hand, any peer that may lead can.
-  bool MaySpeakFor(const x509_st* root, std::string_view cluster) const;
+  // A cluster is known by the name of its file among the peers.
+  Signer SignerOf(const x509_st* root) const;
   // When this process's certificate expires, or one that it rests on.
   WallMs Expiry() const;
   // Reads the files again if they have changed. Returns a number that grows when they have.

@@ -1,7 +1,5 @@
 // What lists, sets, sorted sets and streams do that no comparison with Redis can show.
 
-#include <gtest/gtest-spi.h>
-
 #include <set>
 
 #include "testkit/fakes/session_fixture.h"
@@ -343,16 +341,21 @@ TEST_F(SetScanTest, OneScanDoesNotRetireTheCursorOfAnother) {
   EXPECT_EQ(after(slow)[1], second_page[2]);
 }
 
-using OpenBugOfSets = SetScanTest;
-
-TEST_F(OpenBugOfSets, AScanThatTwiceLosesBothItsNodeAndItsNextMemberGetsAnError) {
-  std::string page = AskAnotherNode("0");
-  for (int turn = 0; turn < 2; ++turn) {
-    const std::string cursor = Words(page)[0];
-    caller.Ask("SREM b " + Words(AskAnotherNode(cursor))[1]);
-    page = AskAnotherNode(cursor);
+TEST_F(SetScanTest, ItMissesNothingThoughItKeepsLosingBothItsNodeAndItsNextMember) {
+  std::vector<std::string> page = Words(AskAnotherNode("0"));
+  std::set<std::string> seen_or_removed;
+  for (int turn = 0; page[0] != "0"; ++turn) {
+    if (turn < 4) {
+      const std::string next = Words(AskAnotherNode(page[0]))[1];
+      caller.Ask("SREM b " + next);
+      seen_or_removed.insert(next);
+    }
+    const std::string reply = AskAnotherNode(page[0]);
+    ASSERT_THAT(reply, StartsWith("*2"));
+    page = Words(reply);
+    seen_or_removed.insert(page.begin() + 1, page.end());
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(page, StartsWith("*2")), "ERR invalid cursor");
+  EXPECT_EQ(seen_or_removed.size(), 2000);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 
 #include <regex>
 
+#include "core/runtime/promise.h"
 #include "testkit/fakes/session_fixture.h"
 
 namespace harbor::resp {
@@ -251,7 +252,6 @@ TEST_F(CommandsTest, HarborLogGivesEntriesInOrderAndNeverSkips) {
 }
 
 TEST_F(CommandsTest, ScanFindsEachKeyOnceOverManyConnectionsWhileTypesChange) {
-  router.SetDuty("there", Duty::kDraining);
   std::multiset<std::string> keys;
   for (int i = 0; i < 100; ++i) {
     keys.insert(fmt::format("k{}", i));
@@ -273,15 +273,19 @@ TEST_F(CommandsTest, ScanFindsEachKeyOnceOverManyConnectionsWhileTypesChange) {
 }
 
 TEST_F(CommandsTest, ScanSaysSoRatherThanSkip) {
-  router.SetDuty("there", Duty::kDraining);
   caller.Ask("MSET {b}1 v {b}2 v {b}3 v;SET a v");
   std::multiset<std::string> found;
   const std::string cursor = Page("SCAN 0 COUNT 1", found);
   EXPECT_EQ(caller.Ask("SCAN " + cursor), caller.Ask("SCAN " + cursor));
   EXPECT_THAT(caller.Ask("SCAN 12345"), StartsWith("-ERR invalid cursor"));
+  node().scan_help.ask_owner = [](NodeId, const GetKeyPage&) {
+    return Failed<KeyPage>(Fault::kUnreachable, "it is dead").Get();
+  };
   router.Close(1);
   router.SetOwner(1, "there");
-  EXPECT_THAT(caller.Ask("SCAN " + cursor), HasSubstr("slots have changed"));
+  EXPECT_EQ(caller.Ask("SCAN " + cursor), "");
+  world.RunFor(options.handoff_hold + 1s);
+  EXPECT_THAT(caller.Replies(), StartsWith("-CLUSTERDOWN no node is serving log 1"));
 }
 
 TEST_F(CommandsTest, HScanPagesALargeHash) {

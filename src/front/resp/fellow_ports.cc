@@ -1,28 +1,14 @@
 #include "front/resp/fellow_ports.h"
 
+#include "cluster/members/placement/former_owners.h"
 #include "front/resp/session/node.h"
 
 namespace harbor::resp {
 namespace {
 
 constexpr CallOptions kCall{Priority::kRead, 2s};
-
-struct ListScans {
-  static constexpr std::string_view kMethod = "clients.scans";
-  using Reply = std::vector<ScanHistory>;
-
-  FellowPorts::Branch branch;
-  HARBOR_FIELDS(branch);
-};
-
-struct ReadVisits {
-  static constexpr std::string_view kMethod = "clients.visits";
-  using Reply = LastVisits;
-
-  uint64_t sender = 0;
-  FellowPorts::Branch branch;
-  HARBOR_FIELDS(sender, branch);
-};
+// The scans of all nodes together read no more than one record of etcd in this time.
+constexpr Duration kEtcdTimePerRecord = 10us;
 
 struct ExpectWrites {
   static constexpr std::string_view kMethod = "clients.expect_writes";
@@ -45,29 +31,6 @@ struct NoteLostWatches {
   HARBOR_FIELDS(watches, branch);
 };
 
-Task<ListScans::Reply> HistoriesAt(const Node& node) {
-  std::vector<ScanHistory> histories = node.scan_copies.OfFormerOwners();
-  histories.push_back(node.begun_scans.History());
-  co_return histories;
-}
-
-Task<ListScans::Reply> AskForHistories(const Node& node, Cluster& cluster,
-                                       FellowPorts::Branch branch, NodeId to) {
-  if (to == cluster.self()) co_return node.scan_copies.OfFormerOwners();
-  co_return co_await cluster.Call(to, ListScans{branch}, kCall);
-}
-
-Task<LastVisits> VisitsAt(const Node& node, ReadVisits request) {
-  co_return node.map_readers.VisitsOf(request.sender);
-}
-
-Task<Empty> NoteReads(MapReaders& readers, NoteMapReads request) {
-  for (auto& [sender, owners] : request.reads) {
-    readers.NoteRead(sender, std::move(owners));
-  }
-  co_return {};
-}
-
 Task<Empty> ExpectAll(ExpectedWrites& expected, ExpectWrites request) {
   expected.Expect(request.writes);
   co_return {};
@@ -85,28 +48,17 @@ Task<Empty> KeepAll(WatchCopies& copies, CopyWatches request) {
   co_return {};
 }
 
-Task<Empty> ReceiveScans(ScanCopies& copies, CopyScans request) {
-  copies.Receive(std::move(request));
-  co_return {};
-}
-
 }  // namespace
 
-FellowPorts::FellowPorts(Cluster& cluster, RpcServer& server) : cluster_(cluster) {
-  server.Handle<ListScans>([this](ListScans asked) { return HistoriesAt(PortOf(asked.branch)); });
-  server.Handle<ReadVisits>(
-      [this](ReadVisits asked) { return VisitsAt(PortOf(asked.branch), asked); });
-  server.Handle<NoteMapReads>([this](NoteMapReads told) {
-    return NoteReads(PortOf(std::nullopt).map_readers, std::move(told));
-  });
+FellowPorts::FellowPorts(Cluster& cluster, RpcServer& server)
+    : cluster_(cluster), owner_reads_([this] { return ReadOwners(); }) {
+  server.Handle<GetKeyPage>(
+      [this](const GetKeyPage& asked) { return PortOf(asked.branch).Answer(asked); });
   server.Handle<ExpectWrites>([this](const ExpectWrites& told) {
     return ExpectAll(PortOf(told.branch).expected_writes, told);
   });
   server.Handle<NoteLostWatches>([this](const NoteLostWatches& told) {
     return NoteAll(PortOf(told.branch).jobs->lost_watches, told);
-  });
-  server.Handle<CopyScans>([this](const CopyScans& copy) {
-    return ReceiveScans(PortOf(copy.branch).scan_copies, copy);
   });
   server.Handle<CopyWatches>(
       [this](const CopyWatches& copy) { return KeepAll(PortOf(copy.branch).watch_copies, copy); });
@@ -119,21 +71,49 @@ void FellowPorts::Connect(Node& node, Branch branch) {
     request.branch = branch;
     return cluster.Call(to, request, call);
   };
-  node.begun_scans.Connect(
-      std::bind_front(AskForHistories, std::cref(node), std::ref(cluster_), branch));
-  node.map_readers.Connect(
-      [send](NodeId to, uint64_t sender) { return send(to, ReadVisits{sender}); });
-  node.map_read_relay.Connect([&cluster = cluster_](const ReportMapReads& report) {
-    return cluster.Call(cluster.self(), report, kCall);
-  });
+  const CallOptions page_call{Priority::kRead,
+                              node.options.handoff_hold + node.options.confirm_timeout};
+  node.scan_help = {std::bind_front(&FellowPorts::ShownHere, this, branch),
+                    [send, page_call](NodeId to, GetKeyPage request) {
+                      return send(to, std::move(request), page_call);
+                    }};
   node.expected_writes.Connect([send](NodeId to, const std::vector<uint64_t>& writes) {
     return send(to, ExpectWrites{writes}, ExpectWrites::kCall);
   });
   node.watch_relay.Connect([send](NodeId to, const std::vector<LostWatch>& watches) {
     return send(to, NoteLostWatches{watches});
   });
-  node.scan_copies.Connect(send);
   node.watch_copies.Connect(send);
+}
+
+// A map from another node may name this one before this one has heard.
+Task<> FellowPorts::ReadOwners() {
+  if (Now() < may_read_at_) co_await SleepUntil(may_read_at_);
+  const Settings& settings = cluster_.settings();
+  MetaStore::Transaction read;
+  for (uint32_t log = 0; log < settings.logs; ++log) {
+    read.get.push_back(OwnerKey(LogId{log}));
+  }
+  for (const LogId log : settings.branches.Logs(settings.logs)) {
+    read.get.push_back(OwnerKey(log));
+  }
+  may_read_at_ =
+      Now() + kEtcdTimePerRecord * std::ssize(read.get) * std::ssize(cluster_.view().members);
+  co_await cluster_.Commit(std::move(read));
+}
+
+Task<std::vector<Truth>> FellowPorts::ShownHere(Branch branch) {
+  const MetaStore::Revision hour_old = cluster_.revision_ages().HourOld();
+  co_await owner_reads_.Join();
+  const View& view = cluster_.view();
+  const harbor::Branch* of = branch ? view.settings.branches.Numbered(*branch) : nullptr;
+  if (branch && of == nullptr) Fail(Fault::kUnavailable, "the branch has ended");
+  std::vector<Truth> shown;
+  for (uint32_t number = 0; number < view.settings.logs; ++number) {
+    const LogId log = of != nullptr ? of->LogFor(LogId{number}) : LogId{number};
+    shown.push_back(WasShownFor(view, log, cluster_.self(), hour_old));
+  }
+  co_return shown;
 }
 
 void FellowPorts::Disconnect(const Node& node) {

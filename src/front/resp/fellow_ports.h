@@ -1,13 +1,15 @@
 #pragma once
 
 #include "cluster/members/site/cluster.h"
+#include "core/runtime/poll.h"
+#include "core/runtime/shared_rounds.h"
 
 namespace harbor::resp {
 
 class Node;
 
-// Lets the client ports of a cluster tell each other of the scans and watches that a move affects.
-// A branch's port talks only to that branch's other ports.
+// Lets the client ports of a cluster help each other with the scans and watches that a move
+// affects. A branch's port talks only to that branch's other ports.
 class FellowPorts {
  public:
   // None for the cluster's own port.
@@ -22,9 +24,13 @@ class FellowPorts {
  private:
   // Fails as a node of an earlier release does, if there is no such port.
   Node& PortOf(Branch branch) const;
+  Task<> ReadOwners();
+  Task<std::vector<Truth>> ShownHere(Branch branch);
 
   Cluster& cluster_;
   std::map<Branch, Node*> ports_;
+  Instant may_read_at_{};
+  SharedRounds owner_reads_;
 };
 
 }  // namespace harbor::resp

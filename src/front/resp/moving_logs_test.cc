@@ -79,21 +79,17 @@ TEST_F(MovingLogsTest, AWatchThatFailsOtherwiseStopsItsTransaction) {
   EXPECT_EQ(caller.Ask("MULTI;INCR b;EXEC"), "+OK +QUEUED *1 :1");
 }
 
-TEST_F(MovingLogsTest, ScanRefusesWhileALogIsDueToMove) {
-  caller.Ask("SET b 1");
-  const auto refused = StartsWith("-ERR logs are moving");
-  EXPECT_THAT(caller.Ask("SCAN 0"), refused) << "the other node is due to get one";
+TEST_F(MovingLogsTest, ANodesEpochChangesWhenItGainsSlots) {
+  const auto epoch = [&] {
+    const std::string info = caller.Ask("CLUSTER INFO");
+    return info.substr(info.find("cluster_my_epoch"));
+  };
   MoveAway(1);
-  EXPECT_THAT(caller.Ask("SCAN 0"), refused) << "the client may not know that node yet";
-  world.RunFor(1s);
-  EXPECT_EQ(caller.Ask("SCAN 0"), "*2 $1 0 *1 $1 b");
+  const std::string before = epoch();
   router.SetDuty("there", Duty::kDraining);
-  EXPECT_THAT(caller.Ask("SCAN 0"), refused);
-  router.SetDuty("there", Duty::kServing);
-  MoveAway(0);
-  router.SetUp("here", false);
-  world.RunFor(2s);
-  EXPECT_THAT(caller.Ask("SCAN 0"), refused) << "this node has started, but is not yet marked up";
+  EXPECT_EQ(epoch(), before);
+  router.Open(1);
+  EXPECT_NE(epoch(), before);
 }
 
 TEST_F(MovingLogsTest, TheClusterScanFindsEachKeyOnceThoughLogsMoveAtEveryPage) {
@@ -126,20 +122,6 @@ TEST_F(MovingLogsTest, TheClusterScanRefusesCursorsThatItDidNotMake) {
   for (const std::string cursor : {"17", "{", "{}", "{1", "{x}", "{1}f", "{1}zz"}) {
     EXPECT_THAT(caller.Ask("HARBOR.SCAN " + cursor), HasSubstr("invalid cursor")) << cursor;
   }
-}
-
-TEST_F(MovingLogsTest, ScanTellsOfAMoveThatFellBetweenTwoCalls) {
-  const auto refused = StartsWith("-ERR logs are moving");
-  world.RunFor(1s);
-  MoveAway(1);
-  world.RunFor(1min);
-  EXPECT_THAT(caller.Ask("SCAN 0"), refused);
-  EXPECT_EQ(caller.Ask("SCAN 0"), "*2 $1 0 *0");
-  EXPECT_EQ(Connect().Ask("SCAN 0"), "*2 $1 0 *0");
-  router.SetDuty("here", Duty::kDraining);
-  MoveAway(0);
-  world.RunFor(1min);
-  EXPECT_THAT(Connect().Ask("SCAN 0"), refused) << "only an old map lists this node";
 }
 
 }  // namespace

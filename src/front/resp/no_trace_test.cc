@@ -9,7 +9,6 @@ namespace harbor::resp {
 namespace {
 
 using testing::EndsWith;
-using testing::StartsWith;
 
 using OpenBug = SessionTest;
 
@@ -35,31 +34,6 @@ TEST_F(OpenBug, ACommandThatIsSentAgainTakesEffectTwice) {
   router.Open(0);
   const std::string reply = Connect().Ask("INCR b");
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, ":1"), ":2");
-}
-
-TEST_F(OpenBug, TheSecondOfTwoScansFromAnOutdatedSlotMapHearsOfNoMove) {
-  const auto refused = StartsWith("-ERR logs are moving");
-  Caller& shared = Connect();
-  shared.Ask("SET a 1");
-  world.RunFor(1s);
-  router.Close(1);
-  router.SetOwner(1, "there");
-  world.RunFor(1min);
-  ASSERT_THAT(shared.Ask("SCAN 0"), refused);
-  const std::string second = shared.Ask("SCAN 0");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(second, refused), "*2 $1 0 *0");
-}
-
-// This copy has dropped nothing, as at the site that was promoted.
-TEST_F(OpenBug, AReaderOfTheLogThatReconnectsWithNoTokenGoesOnAcrossAFork) {
-  Caller& reader = Connect();
-  reader.Ask("INCR b;INCR b");
-  ASSERT_THAT(reader.Ask("HARBOR.LOG 0 1 1"), StartsWith("*1 "));
-  router.store(0).terms[1] = TermId{7};
-  const auto refused = StartsWith("-ERR the log has gone back");
-  ASSERT_THAT(reader.Ask("HARBOR.LOG 0 2 1"), refused);
-  const std::string reply = Connect().Ask("HARBOR.LOG 0 2 1");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(reply, refused), "*1 ");
 }
 
 }  // namespace

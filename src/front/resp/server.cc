@@ -65,7 +65,6 @@ class Server final : public RespServer {
       co_await connection_closed_.Wait(deadline);
     }
     co_await node_.watch_relay.TellOwners();
-    co_await node_.scan_copies.SendOwn();
   }
 
  private:

@@ -269,6 +269,7 @@ Task<> Executor::RunBatch(Committer::Place place) {
   }
   auto snapshot = co_await PrepareWorkspace();
   if (!clock_.HasSiteRuler()) co_return;  // The next round aligns again.
+  workspace_->SetTerm(directory_.state().history.IdAt(workspace_end_ + 1));
   auto execution = std::make_shared<Execution>(workspace_, PlanBatch(std::move(snapshot)));
   uncommitted_.push_back(clock_.reached_ms());
   const Instant shown_at = clock_.WhenPassed(clock_.reached_ms());

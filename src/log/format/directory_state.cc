@@ -241,7 +241,21 @@ void DirectoryState::NoteDropped(Position first, Position last) {
   dropped->emplace_back(first, last);
 }
 
-bool DirectoryState::HasDropped(Position position) const {
+bool DirectoryState::KeptKeyAt(BytesView key, Position position) const {
+  const Filter wanted{{Bytes(key)}};
+  const Widening* lacked = widening ? widening->LatestToLack(wanted) : nullptr;
+  return origin.filter.Keeps(key) && (lacked == nullptr || lacked->at <= position);
+}
+
+bool DirectoryState::MayHaveForkedBy(Position position) const {
+  const auto follows_fork = [&](const Term& term) {
+    return term.first <= position && (term.era > 1 || history.HasLossAfter(term.first - 1));
+  };
+  // No term names a loss that 0.4.0 accepted.
+  if (std::ranges::any_of(history.terms, follows_fork) ||
+      (accepted_end && *accepted_end < position)) {
+    return true;
+  }
   return dropped && std::ranges::any_of(*dropped, [position](const auto& span) {
            return span.first <= position && position <= span.second;
          });

@@ -73,7 +73,10 @@ struct DirectoryState {
   // Drops the checkpoints that are past `last`, and takes the files of the newest one left.
   void RestoreCheckpoint(Position last);
   void NoteDropped(Position first, Position last);
-  bool HasDropped(Position position) const;
+  // Whether any copy of the log may have had another entry there, as far as this one can tell.
+  bool MayHaveForkedBy(Position position) const;
+  // Whether no filter took that key out of the entry there.
+  bool KeptKeyAt(BytesView key, Position position) const;
   // Leaves only the settings, what was dropped, and the files of the pins.
   void Empty();
   // Sets the fields that are not stored.

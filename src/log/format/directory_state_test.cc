@@ -15,5 +15,31 @@ TEST(DirectoryState, ATermThatGoesOnAfterAnEmptyOneKeepsItsWidening) {
   EXPECT_EQ(state.widening->at, seeded.first);
 }
 
+TEST(DirectoryState, APromotedFilteredCopyLacksTheOtherKeysOfItsEarlierEntries) {
+  DirectoryState state;
+  state.origin.filter = {{"eu:"}};
+  state.AddTerm({.first = 1, .id = TermId{1}, .tags = {ClusterId{1}}});
+  EXPECT_FALSE(state.KeptKeyAt("us:1", 8));
+  state.AddTerm({.first = 9, .id = TermId{3}});
+  EXPECT_TRUE(state.KeptKeyAt("eu:1", 8));
+  EXPECT_FALSE(state.KeptKeyAt("us:1", 8));
+  EXPECT_TRUE(state.KeptKeyAt("us:1", 9));
+}
+
+TEST(DirectoryState, ALogMayHaveForkedFromItsFirstPromotionOrLossOn) {
+  for (const Term& fork : {Term{.first = 9, .id = TermId{5}, .era = 2},
+                           Term{.first = 9, .id = IdThatNamesLoss(8, 0), .era = 1}}) {
+    DirectoryState state;
+    state.AddTerm({.first = 1, .id = TermId{1}, .era = 1});
+    state.AddTerm({.first = 4, .id = TermId{3}, .era = 1});
+    EXPECT_FALSE(state.MayHaveForkedBy(100));
+    state.AddTerm(fork);
+    state.AddTerm({.first = 20, .id = TermId{7}, .era = fork.era});
+    EXPECT_FALSE(state.MayHaveForkedBy(8));
+    EXPECT_TRUE(state.MayHaveForkedBy(9));
+    EXPECT_TRUE(state.MayHaveForkedBy(100));
+  }
+}
+
 }  // namespace
 }  // namespace harbor

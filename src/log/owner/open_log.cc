@@ -84,7 +84,7 @@ class OpenLog::Served final : public ServedLog {
 
   bool HasDropped(Position position) const override {
     if (closed()) Fail(Fault::kNotOwner, "the log has moved to another node");
-    return open_log_->state().HasDropped(position);
+    return open_log_->state().MayHaveForkedBy(position);
   }
 
   LogTime DatesAt(Position position, WallMs time_ms) const override {

@@ -26,6 +26,12 @@ struct ReadSizes {
   uint64_t total = 0;
 };
 
+// Names one entry of a log, in every cluster and for ever.
+struct EntryId {
+  TermId term{};
+  Position position = 0;
+};
+
 // Thrown, in place of a read, at a job that runs on the loop and would hold it up.
 struct NeedsThread {};
 
@@ -149,6 +155,9 @@ class Transaction {
 
   // Calls `work`. If that throws, its changes are dropped, and the entry's earlier ones are kept.
   virtual void Attempt(const std::function<void()>& work) = 0;
+
+  // That of the open entry, which EndEntry then makes even if it is empty. Only where it may write.
+  virtual EntryId NameEntry() { Fail(Fault::kReadOnly, "only the primary makes entries"); }
 
   // Makes the changes since the last call one entry, if there are any. Past kMaxEntryBytes it drops
   // them and throws kInvalid. While disks are full, it drops them and throws kNoSpace if they set a

@@ -65,6 +65,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
   void SetDisksFull(bool full) override { disks_full_ = full; }
   void SetDeletesWait(bool wait) override { deletes_wait_ = wait; }
   void SetLevel(FormatLevel level) override { level_ = level; }
+  void SetTerm(TermId term) override { term_ = term; }
   void SetPatchBytes(uint64_t bytes) override { patch_bytes_ = bytes; }
   bool SetsAreBlind() const override { return !may_have_hashes_; }
   Position last() const override { return log_.applied().position; }
@@ -267,6 +268,11 @@ class LogWorkspace final : public Workspace, private KeyReader {
     }
   }
 
+  EntryId NameEntry() override {
+    is_named_ = true;
+    return {term_, last() + 1};
+  }
+
   void EndEntry() override {
     if (MustEntryWait()) log_.Spoil(DeletesWait());
     EndEntryUnlessSpoiled();
@@ -278,6 +284,7 @@ class LogWorkspace final : public Workspace, private KeyReader {
   }
 
   void AbandonEntry() override {
+    is_named_ = false;
     ForgetLastHash();
     log_.AbandonEntry();
   }
@@ -340,14 +347,16 @@ class LogWorkspace final : public Workspace, private KeyReader {
     DeleteHeader(key, stored);
   }
 
-  bool MustEntryWait() const { return deletes_wait_ && !log_.effects().empty(); }
+  bool MustEntryWait() const { return deletes_wait_ && HasEntry(); }
+  bool HasEntry() const { return is_named_ || !log_.effects().empty(); }
 
   void EndEntryUnlessSpoiled() {
     if (const std::optional<Error> why = log_.spoiled()) {
       AbandonEntry();
       throw Error(*why);
     }
-    if (log_.effects().empty()) return;
+    if (!HasEntry()) return;
+    is_named_ = false;
     watches_.NoteEffects(log_.effects());
     log_.EndEntry(time_.now_ms);
   }
@@ -356,6 +365,8 @@ class LogWorkspace final : public Workspace, private KeyReader {
   WatchTable watches_;
   ComingRows coming_rows_;
   DeadlineChanges deadlines_;
+  TermId term_{};
+  bool is_named_ = false;  // The open entry.
   bool disks_full_ = false;
   bool deletes_wait_ = false;
   uint64_t patch_bytes_ = UINT64_MAX;

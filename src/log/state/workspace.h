@@ -56,6 +56,8 @@ class Workspace {
   virtual void SetDeletesWait(bool wait) = 0;
   // An entry with a kind of effect above this level is refused. At first it is the newest.
   virtual void SetLevel(FormatLevel level) = 0;
+  // The term of the entries to come.
+  virtual void SetTerm(TermId term) = 0;
   // A commit is full once it patches more than this, besides its longest string.
   virtual void SetPatchBytes(uint64_t bytes) = 0;
   // Whether SetString would now neither read nor block.

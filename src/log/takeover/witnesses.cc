@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "cluster/members/placement/former_owners.h"
 #include "cluster/members/placement/landing_streams.h"
 #include "cluster/members/records/record_check.h"
 #include "cluster/members/site/etcd_memory.h"
@@ -414,8 +415,9 @@ Task<> RecordDoubt(Cluster& cluster, LogId log, Pointer::Doubt doubt, std::optio
     pointer.doubt = doubt;
     record.expect = {{OwnerKey(log), claim.revision}, {PointerKey(log), held.revision}};
     // Ending the claim keeps the owner's next mark from wiping the doubt out.
-    record.put = {{OwnerKey(log), PackMeta(Owner{owner.node, Epoch{Raw(owner.epoch) + 1}})},
-                  {PointerKey(log), PackMeta(pointer)}};
+    const Owner ended = NextOwner(cluster.view(), log, owner.node, Epoch{Raw(owner.epoch) + 1},
+                                  cluster.revision_ages().HourOld());
+    record.put = {{OwnerKey(log), PackMeta(ended)}, {PointerKey(log), PackMeta(pointer)}};
   }
 }
 

@@ -14,6 +14,8 @@ struct LossNotice {
   using Reply = Empty;
 
   Route route;
+
+  void CheckSender(const Signer& caller) { route.NoteSigner(caller); }
   HARBOR_FIELDS(route);
 };
 

@@ -31,6 +31,8 @@ struct Recall {
   std::string name;   // Of the asking cluster.
   Position last = 0;  // Where the log seems to end.
   TermId term{};      // Of `last`.
+
+  void CheckSender(const Signer& caller) const { caller.RequireSpeaksFor(name); }
   HARBOR_FIELDS(route, name, last, term);
 };
 
@@ -43,6 +45,8 @@ struct OfferEvidence {
   Route route;
   std::string name;  // Of the sender.
   Recalled own;
+
+  void CheckSender(const Signer& caller) const { caller.RequireSpeaksFor(name); }
   HARBOR_FIELDS(route, name, own);
 };
 

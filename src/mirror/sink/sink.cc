@@ -223,6 +223,7 @@ Task<Committer::Part> Sink::Admit(Batch batch, uint64_t number) {
     co_await open_log_.landed.Revoke();
   }
   const auto [end, end_time_ms] = committer_.end();
+  sources_.RequireSender(batch.route);
   CheckFollows(open_log_.state(), end, batch);
   if (batch.chunk.last > end) sources_.RequireMayFill(batch.route.from, end);
   sources_.NoteShipment(batch.route.from);

@@ -108,6 +108,7 @@ Task<Empty> Sink::Load(SeedRows piece) {
          kRowFormatVersion);
   }
   const auto turn = co_await open_log_.turn.Lock();
+  sources_.RequireSender(piece.route);
   CheckTakesEntries(piece.reign, open_log_.entries.last());
   RequireLevel(open_log_.state().settings, piece.level);
   if (!HasRoom(open_log_.context.cluster)) {

@@ -19,6 +19,10 @@ void Sources::NoteCall(ClusterId id, Origin source) {
   if (known_.contains(id) && !IsPrimary(id) && open_log_.entries.last() == 0) PrimaryShipsHere();
 }
 
+void Sources::RequireSender(const Route& route) const {
+  if (known_.contains(route.from)) route.RequireFrom(known_.at(route.from).name);
+}
+
 bool Sources::IsPrimary(const std::string& name) const {
   return !name.empty() && name == open_log_.state().settings.leader;
 }

@@ -3,6 +3,7 @@
 #include "core/runtime/poll.h"
 #include "log/owner/open_log.h"
 #include "mirror/sites/leading.h"
+#include "mirror/wire/messages.h"
 
 namespace harbor {
 
@@ -17,6 +18,8 @@ class Sources {
   explicit Sources(OpenLog& open_log);
 
   void NoteCall(ClusterId id, Origin source);
+  // Throws kRefused if the route has the id of a source for which its sender may not speak.
+  void RequireSender(const Route& route) const;
   // Its entries follow the log, whether or not they are new.
   void NoteShipment(ClusterId id);
   // For new entries or rows. Throws kUnavailable if a log that ends at `end` awaits the primary's.

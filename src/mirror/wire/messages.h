@@ -39,7 +39,18 @@ struct Route {
   ClusterId from{};
   ClusterId to{};
   bool pass_on = false;  // A node that does not own the log is to ask the one that does.
-  HARBOR_FIELDS(log, from, to, pass_on);
+  // Of the connection on which it came from another cluster. Only the log's owner knows the name
+  // that goes with `from`, so the first node notes this, whatever the sender put here.
+  Added<Signer> signer;
+
+  void NoteSigner(const Signer& caller) {
+    if (caller.trust != Trust::kOwnCluster) signer = caller;
+  }
+  // Throws kRefused if the sender may not use that cluster's name.
+  void RequireFrom(const std::string& name) const {
+    if (signer) signer->RequireSpeaksFor(name);
+  }
+  HARBOR_FIELDS(log, from, to, pass_on, signer);
 };
 
 // What a cluster knows of its history's promotions. Any node answers, with its own cluster's.
@@ -60,6 +71,8 @@ struct Whereabouts {
   using Reply = Empty;
 
   Origin sender;
+
+  void CheckSender(const Signer& caller) const { caller.RequireSpeaksFor(sender.name); }
   HARBOR_FIELDS(sender);
 };
 
@@ -112,6 +125,8 @@ struct Probe {
   bool awaits_room = false;     // What the source last sent was refused with kNoSpace.
   Added<CatchUpGoal> catch_up;  // From a primary that awaits the sink.
   Added<SourceTime> time;       // As in a batch, since none may follow.
+
+  void CheckSender(const Signer& caller) const { caller.RequireSpeaksFor(source_name); }
   HARBOR_FIELDS(route, last, last_term, source_name, source_addresses, to_join, news, awaits_room,
                 catch_up, time);
 };
@@ -125,6 +140,8 @@ struct Predecessor {
   std::string holder;  // The cluster that has the data.
   std::string name;    // Of the cluster that it came from.
   Reign reign;
+
+  void CheckSender(const Signer& caller) const { caller.RequireSpeaksFor(holder); }
   HARBOR_FIELDS(holder, name, reign);
 };
 
@@ -157,6 +174,8 @@ struct Batch {
   std::optional<SourceTime> time;
   NodeId sender{};                           // All of one node's logs are granted the same streams.
   FormatLevel level = FormatLevel::kNewest;  // Of the sender's log, once it had read the entries.
+
+  void CheckSender(const Signer& caller) { route.NoteSigner(caller); }
   HARBOR_FIELDS(route, term_before, term, filter, lag_ms, chunk, reign, time, sender, level);
 };
 
@@ -204,6 +223,8 @@ struct CheckIn {
   int64_t lag_ms = 0;
   std::optional<SourceTime> time;
   Position confirmed = 0;  // Some seconds ago. kUnavailable if the log has not reached it.
+
+  void CheckSender(const Signer& caller) const { caller.RequireSpeaksFor(source.name); }
   HARBOR_FIELDS(route, source, lag_ms, time, confirmed);
 };
 
@@ -231,6 +252,8 @@ struct SeedRows {
   RowTally tally;                    // Of the rows so far, with these.
   // Of the sender's log, once it had read the rows.
   FormatLevel level = FormatLevel::kNewest;
+
+  void CheckSender(const Signer& caller) { route.NoteSigner(caller); }
   HARBOR_FIELDS(route, era, start, history, filter, row_format, from_row, next_row, rows, newest,
                 newest_term, follows, follows_term, reign, widening, tally, level);
 };

@@ -16,7 +16,6 @@ constexpr CallOptions kAskOptions{.timeout = 700ms};
 PrimarySearch::PrimarySearch(Cluster& cluster, RpcServer& server, std::function<Peer()> source)
     : cluster_(cluster), source_(std::move(source)) {
   server.Handle<FindPrimary>([this](FindPrimary request) { return Answer(std::move(request)); });
-  server.Handle<ReportMapReads>(std::bind_front(&PrimarySearch::PassOn, this));
 }
 
 Task<std::optional<PrimaryMap>> PrimarySearch::Answer(FindPrimary request) {
@@ -28,8 +27,7 @@ Task<std::optional<PrimaryMap>> PrimarySearch::Answer(FindPrimary request) {
   co_return co_await Search(std::move(request));
 }
 
-template <class Request>
-void PrimarySearch::AskNeighbours(Request request, Gather<typename Request::Reply>& answers) {
+void PrimarySearch::AskNeighbours(FindPrimary request, Gather<FindPrimary::Reply>& answers) {
   const Peer source = source_();
   if (source.addresses.empty() && !request.from_fellow) {
     const LogId log{turn_ % cluster_.settings().logs};
@@ -41,20 +39,6 @@ void PrimarySearch::AskNeighbours(Request request, Gather<typename Request::Repl
   for (const auto& [address, name] : ChooseAddresses(source)) {
     answers.Add(0, cluster_.network().Call(PeerAt(name, address), request, kAskOptions));
   }
-}
-
-Task<bool> PrimarySearch::PassOn(ReportMapReads report) {
-  if (report.primary == cluster_.settings().id) {
-    co_await cluster_.Call(cluster_.self(), NoteMapReads{std::move(report.reads)}, kAskOptions);
-    co_return true;
-  }
-  if (std::ranges::count(report.searched, cluster_.settings().id) > 0) co_return false;
-  Gather<bool> answers;
-  AskNeighbours(std::move(report), answers);
-  while (auto answer = co_await answers.Next()) {
-    if (answer->result.ok() && *answer->result) co_return true;
-  }
-  co_return false;
 }
 
 Task<std::optional<PrimaryMap>> PrimarySearch::Search(FindPrimary request) {

@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "cluster/members/records/map_reads.h"
 #include "cluster/members/records/slot_map.h"
 #include "cluster/members/site/cluster.h"
 #include "core/runtime/promise.h"
@@ -31,9 +30,7 @@ class PrimarySearch {
  private:
   Task<std::optional<PrimaryMap>> Answer(FindPrimary request);
   Task<std::optional<PrimaryMap>> Search(FindPrimary request);
-  Task<bool> PassOn(ReportMapReads report);
-  template <class Request>
-  void AskNeighbours(Request request, Gather<typename Request::Reply>& answers);
+  void AskNeighbours(FindPrimary request, Gather<FindPrimary::Reply>& answers);
   // Each with its cluster's name.
   std::set<std::pair<Address, std::string>> ChooseAddresses(const Peer& source) const;
 

@@ -13,6 +13,7 @@ class SecondPrimary : public Scenario {
   explicit SecondPrimary(const std::string& name) : Scenario(Apart()) {
     AwaitWatermark(Write());
     Owner(second());
+    world().fabric().namesakes = {{"far", name}};
     second().ledger(kLog).Fork(second().view().OwnerOf(kLog).epoch, 0);
     second().ChangeSettings([&](Settings& settings) {
       settings.name = name;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/members/placement/former_owners.h"
 #include "cluster/members/placement/news.h"
 #include "cluster/members/records/record_check.h"
 #include "cluster/members/site/etcd_memory.h"
@@ -28,10 +29,12 @@ Task<Claim> Claim::Win(Cluster& cluster, LogId log) {
   claim.is_seized_ = view.OwnerOf(log).node != cluster.self();
   claim.etcd_runs_ = cluster.etcd_runs().known();
   const std::string key = OwnerKey(log);
+  const Owner next =
+      NextOwner(view, log, cluster.self(), claim.epoch_, cluster.revision_ages().HourOld());
   // Expecting the settings too means that a new owner never starts from stale ones.
   MetaStore::Transaction win{
       .expect = {{key, view.RevisionOf(key)}, {SettingsKey(), view.RevisionOf(SettingsKey())}},
-      .put = {{key, PackMeta(Owner{cluster.self(), claim.epoch_})}},
+      .put = {{key, PackMeta(next)}},
       .get = {PointerKey(log), key, SettingsKey()}};
   // The two records begin together, so that a lost one cannot make the log look new.
   if (view.RevisionOf(key) == 0) {
@@ -107,7 +110,8 @@ Task<> Claim::ConfirmBy(Task<MetaStore::Outcome> (Cluster::*commit)(MetaStore::T
 }
 
 Task<> Claim::HandTo(NodeId node) {
-  const Owner next{node, Epoch{Raw(epoch_) + 1}};
+  const Owner next = NextOwner(cluster_->view(), log_, node, Epoch{Raw(epoch_) + 1},
+                               cluster_->revision_ages().HourOld());
   // The watch may bring the new record before the commit returns.
   Gather<void> told;
   told.Add(0, TellHeirOnceSeen(*cluster_, log_, next));

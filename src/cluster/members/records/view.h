@@ -12,10 +12,20 @@
 
 namespace harbor {
 
+// See placement/former_owners.h.
+struct FormerOwners {
+  // For each, the revision of the record that replaced it, or 0 for this record. The node 0 stands
+  // for any.
+  std::map<NodeId, MetaStore::Revision> left_at;
+  MetaStore::Revision hour_old = 0;  // The writer knew this revision to be an hour old.
+  HARBOR_FIELDS(left_at, hour_old);
+};
+
 struct Owner {
   NodeId node{};  // 0 before the first claim.
   Epoch epoch{};
-  HARBOR_FIELDS(node, epoch);
+  Added<FormerOwners> former;  // Unknown if absent.
+  HARBOR_FIELDS(node, epoch, former);
 };
 
 struct LogSpan {

@@ -7,6 +7,11 @@ constexpr Duration kFailureCountsFor = 5s;
 
 }  // namespace
 
+Cluster::Cluster(Network& network, MetaStore& meta, NodeId self, View view)
+    : network_(network), meta_(meta), self_(self), view_(std::move(view)) {
+  NoteAllAges();
+}
+
 void Cluster::Learn(const MetaStore::Record& record) {
   const std::string prefix = MemberKey("");
   const Member* member = record.key.starts_with(prefix)
@@ -14,6 +19,7 @@ void Cluster::Learn(const MetaStore::Record& record) {
                              : nullptr;
   const Incarnation before = member != nullptr ? member->incarnation : Incarnation{};
   if (!view_.Merge(record)) return;
+  NoteAges(record);
   if (record.key.starts_with(prefix) || record.key == SettingsKey()) NoteMembersChanged();
   // A recovery clears the incarnations of processes that run on.
   if (member != nullptr && member->incarnation != before && member->incarnation != Incarnation{}) {
@@ -27,6 +33,20 @@ void Cluster::NoteMembersChanged() {
   derived_ = {};
 }
 
+void Cluster::NoteAges(const MetaStore::Record& record) {
+  if (!record.key.starts_with(kOwnerPrefix) || record.value.empty()) return;
+  revision_ages_.NoteSeen(record.revision);
+  const auto owner = UnpackMeta<Owner>(record.value);
+  if (owner.former) revision_ages_.NoteOld(owner.former->hour_old);
+}
+
+void Cluster::NoteAllAges() {
+  revision_ages_ = {};
+  for (const auto& [key, record] : view_.records()) {
+    NoteAges(record);
+  }
+}
+
 bool Cluster::Superseded(const Party& party) const {
   const auto found = superseded_.find(party.node);
   return found != superseded_.end() && found->second == party.incarnation;
@@ -35,6 +55,7 @@ bool Cluster::Superseded(const Party& party) const {
 void Cluster::Reset(View view) {
   view_ = std::move(view);
   superseded_.clear();
+  NoteAllAges();
   NoteMembersChanged();
   changed_.Notify();
 }

@@ -5,6 +5,7 @@
 #include "cluster/members/records/callee.h"
 #include "cluster/members/records/merged_commits.h"
 #include "cluster/members/site/etcd_runs.h"
+#include "cluster/members/site/revision_ages.h"
 #include "cluster/members/time/clock.h"
 #include "core/erasure/stripe_keys.h"
 
@@ -13,8 +14,7 @@ namespace harbor {
 // This node's window on its cluster: the view, and calls to members.
 class Cluster {
  public:
-  Cluster(Network& network, MetaStore& meta, NodeId self, View view)
-      : network_(network), meta_(meta), self_(self), view_(std::move(view)) {}
+  Cluster(Network& network, MetaStore& meta, NodeId self, View view);
 
   Network& network() { return network_; }
   MetaStore& meta() { return meta_; }
@@ -24,6 +24,7 @@ class Cluster {
   ClusterClock& clock() { return clock_; }
   const StripeKeys& stripe_keys() const { return stripe_keys_; }
   EtcdRuns& etcd_runs() { return etcd_runs_; }
+  const RevisionAges& revision_ages() const { return revision_ages_; }
   // The latest word that this node has heard while the level did not let its cluster store one.
   const std::optional<AwaitedPeers>& unstored_word() const { return unstored_word_; }
   std::optional<AwaitedPeers>& unstored_word() { return unstored_word_; }
@@ -85,6 +86,8 @@ class Cluster {
   }
 
   void NoteMembersChanged();
+  void NoteAges(const MetaStore::Record& record);
+  void NoteAllAges();
 
   struct Failure {
     Incarnation incarnation;
@@ -98,6 +101,7 @@ class Cluster {
   ClusterClock clock_{view_.settings};
   StripeKeys stripe_keys_;
   EtcdRuns etcd_runs_{meta_};
+  RevisionAges revision_ages_;
   std::optional<AwaitedPeers> unstored_word_;
   Signal changed_;
   std::map<NodeId, Failure> failures_;

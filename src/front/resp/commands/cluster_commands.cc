@@ -115,8 +115,17 @@ void RenderShards(const SlotMap& map, Teller teller, Reply& reply) {
   }
 }
 
+// Glide takes a node's scan to have covered the slots that it has afterwards, unless this changed.
+uint32_t EpochOf(const SlotMap& map, Teller teller) {
+  uint32_t epoch = 0;
+  for (const SlotRange& range : SlotRanges(map)) {
+    if (range.owner == teller.id) epoch += Mix(uint64_t{range.first} * kSlots + range.last + 1);
+  }
+  return epoch;
+}
+
 // The state is always "ok": some clients stop using every slot otherwise.
-void RenderInfo(const SlotMap& map, Teller /*teller*/, Reply& reply) {
+void RenderInfo(const SlotMap& map, Teller teller, Reply& reply) {
   const std::map<NodeId, Shard> shards = Shards(map);
   size_t owners = 0;
   uint32_t failed_slots = 0;
@@ -129,8 +138,8 @@ void RenderInfo(const SlotMap& map, Teller /*teller*/, Reply& reply) {
   reply.Verbatim(
       fmt::format("cluster_state:ok\r\ncluster_slots_assigned:{}\r\ncluster_slots_ok:{}\r\n"
                   "cluster_slots_pfail:0\r\ncluster_slots_fail:{}\r\ncluster_known_nodes:{}\r\n"
-                  "cluster_size:{}\r\ncluster_current_epoch:0\r\ncluster_my_epoch:0\r\n",
-                  kSlots, kSlots - failed_slots, failed_slots, shards.size(), owners));
+                  "cluster_size:{}\r\ncluster_current_epoch:0\r\ncluster_my_epoch:{}\r\n",
+                  kSlots, kSlots - failed_slots, failed_slots, shards.size(), owners, EpochOf(map, teller)));
 }
 
 // After a handoff every client asks at once, so each reply is built once per change.
@@ -148,12 +157,6 @@ void ReplyMap(Client& client, Args args, Reply& reply) {
             {primary ? std::nullopt : std::optional(self), node.options.tls}, fresh);
   }
   reply.Encoded(encoded);
-  if (kRender == RenderInfo) return;
-  if (primary != nullptr) {
-    node.map_read_relay.NoteRead(client.Sender(), *primary);
-  } else {
-    node.map_readers.NoteRead(client.Sender());
-  }
 }
 
 template <Render kRender>

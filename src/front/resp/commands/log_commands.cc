@@ -177,9 +177,8 @@ Task<> HarborLog(Client& client, Args args, Reply& reply) {
     if (page.count != 1) Reject("ERR the count must be 1 if effects are skipped");
     page.skip = CountArg(args[4]);
   }
-  co_await client.ShowLog(FirstSlot(id, logs), [&](Log log) {
-    return ReplyLogPage(log, page, client.listed[id], reply);
-  });
+  co_await client.ShowLog(FirstSlot(id, logs),
+                          [&](Log log) { return ReplyLogPage(log, page, reply); });
 }
 
 Command Overlapping(Command command) {

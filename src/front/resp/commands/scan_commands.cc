@@ -2,8 +2,6 @@
 #include <boost/algorithm/hex.hpp>
 #include <charconv>
 
-#include "cluster/members/placement/planning.h"
-#include "core/base/checksum.h"
 #include "core/base/slots.h"
 #include "front/resp/commands/collection_calls.h"
 #include "front/resp/commands/set_anchor.h"
@@ -16,17 +14,9 @@ using Type = Transaction::Type;
 
 // One page looks at no more than this, whatever COUNT says.
 constexpr size_t kMaxPageItems = 10000;
-constexpr size_t kMaxPageBytes = kMiB;
 // Redis returns a collection of this size in one page, and programs come to rely on it.
 constexpr size_t kSmallHashFields = 128;
 constexpr size_t kSmallSetMembers = 512;
-
-struct ScanOptions {
-  size_t count = 10;
-  Bytes pattern = "*";
-  std::optional<std::string> type;
-  bool values = true;
-};
 
 uint64_t CursorArg(BytesView text) {
   uint64_t cursor = 0;
@@ -71,24 +61,6 @@ void ReplyPage(Reply& reply, const Cursor& cursor, const std::vector<Bytes>& ite
   }
 }
 
-// Says when a page has looked at enough.
-class PageMeter {
- public:
-  explicit PageMeter(size_t count) : items_left_(count) {}
-
-  // Counts an item in, unless the page is full.
-  bool Admit(size_t bytes) {
-    if (items_left_ == 0 || bytes_ >= kMaxPageBytes) return false;
-    --items_left_;
-    bytes_ += bytes;
-    return true;
-  }
-
- private:
-  size_t items_left_;
-  size_t bytes_ = 0;
-};
-
 // At worst, the whole pattern is tried at each byte of the name.
 bool MatchesCounted(Transaction& data, BytesView pattern, BytesView name) {
   data.CountWork(pattern.size() * name.size());
@@ -114,7 +86,7 @@ void ReplyMembers(const Call& call, MemberKind kind, const ScanOptions& options,
   uint64_t following = 0;
   if (next) {
     following =
-        call.cursors.Save({place.subject, 0, *next, place.is_second_try}, was_given ? 0 : cursor,
+        call.cursors.Save({place.subject, {}, *next}, was_given ? 0 : cursor,
                           set != nullptr ? AnchorOf(*set, call.args[1], *next) : std::nullopt);
   }
   if (call.last_cursor != nullptr) *call.last_cursor = following;
@@ -152,8 +124,7 @@ std::optional<std::vector<Bytes>> WholeSmallSet(Transaction& data, const MemberS
   return fits ? std::optional(std::move(items)) : std::nullopt;
 }
 
-// If neither this node nor the cursor's anchor knows the place, the scan starts again. It does so
-// only once, or it might never end.
+// If neither this node nor the cursor's anchor knows the place, the scan starts again.
 void SScan(const Call& call) {
   const uint64_t cursor = CursorArg(call.args[2]);
   const auto set = Open<MemberSet>(call);
@@ -167,56 +138,20 @@ void SScan(const Call& call) {
   }
   const std::optional<uint64_t> anchor = Cursors::AnchorIn(cursor);
   const auto from = anchor ? MemberAtAnchor(set, call.args[1], *anchor) : std::nullopt;
-  if (!from && Cursors::IsOfSecondTry(cursor)) Cursors::RejectUnknown();
+  // It would start again at each change of node, and so might never end.
+  if (!from && cursor != 0 && set.size() > kMostAnchoredMembers) Cursors::RejectUnknown();
   place.from = from.value_or("");
-  place.is_second_try = from ? Cursors::IsOfSecondTry(cursor) : cursor != 0;
   ReplyMembers(call, MemberKind::kSetMember, options, 0, place, &set);
 }
-
-// A page of one log's keys. Strings and collections go forward together: one after the other would
-// miss a key that changes type in between.
-class KeyPage final : public Job {
- public:
-  KeyPage(ScanOptions options, Bytes from) : options_(std::move(options)), from_(std::move(from)) {}
-
-  bool brief() const override { return true; }
-  void Run(Transaction& transaction) override {
-    keys.clear();
-    next.reset();
-    for (const Type type : {Type::kString, Type::kHash}) {
-      if (options_.type && (options_.type == "string") != (type == Type::kString)) continue;
-      PageMeter meter(options_.count);
-      const auto visit = [&](BytesView key, Type found) {
-        if ((next && key >= *next) || !meter.Admit(key.size())) return false;
-        if (options_.type && options_.type != TypeName(found)) return true;
-        if (GlobMatches(options_.pattern, key)) keys.emplace_back(key);
-        return true;
-      };
-      const std::optional<Bytes> rest = transaction.ScanKeys(type, from_, visit);
-      if (rest && (!next || *rest < *next)) next = rest;
-    }
-    if (next) std::erase_if(keys, [&](const Bytes& key) { return key >= *next; });
-  }
-
-  std::vector<Bytes> keys;
-  std::optional<Bytes> next;
-
- private:
-  const ScanOptions options_;
-  const Bytes from_;
-};
 
 Task<> RunRead(std::shared_ptr<ServedLog> log, std::shared_ptr<Job> job) {
   co_await log->Read(std::move(job)).Get();
 }
 
-Task<std::shared_ptr<KeyPage>> ReadPage(Client& client, uint16_t slot, const ScanOptions& options,
-                                        const Bytes& from) {
-  std::shared_ptr<KeyPage> page;
-  co_await client.ShowLog(slot, [&](auto served) {
-    page = std::make_shared<KeyPage>(options, from);
-    return RunRead(served, page);
-  });
+Task<KeyPage> ReadPage(Client& client, uint16_t slot, const ScanOptions& options,
+                       const Bytes& from) {
+  KeyPage page;
+  co_await client.ShowLog(slot, [&](auto log) { return ReadKeyPage(log, options, from, page); });
   co_return page;
 }
 
@@ -229,103 +164,94 @@ std::vector<uint32_t> ShownLogs(const Node& node) {
   return logs;
 }
 
-[[noreturn]] void RejectMovedLogs() {
-  Reject("ERR invalid cursor: this node's slots have changed; start again from 0 on every node");
+void RequireOwnSite(const Client& client) {
+  if (!client.BelongsElsewhere()) return;
+  Reject("ERR this node is not the primary's; read the slot map, and start SCAN again from 0");
 }
 
-bool LogsStay(Client& client) {
-  const Node& node = client.node;
-  // A node that has just started gets logs once it is marked up.
-  const Member* self = node.view().Find(node.router.self());
-  const bool joined = self != nullptr && self->up && !self->stopping;
-  // The client may have read the slot map before a log left. No later map lists a node with none.
-  const std::optional<Instant> loss = node.last_loss();
-  const Instant told_at = std::exchange(client.knows_moves_at, Now());
-  const bool just_lost =
-      loss && (Now() < *loss + Node::kStaleMapTime || told_at < *loss || node.own_logs().empty());
-  // One that is warming up has no moves planned yet.
-  const bool any_warming = std::ranges::any_of(node.view().members, [](const auto& member) {
-    return member.second.TakesWork() && member.second.warming;
-  });
-  return joined && !just_lost && !any_warming && PlanMoves(node.view(), /*balance=*/true).empty();
-}
-
-// If the pattern begins with plain text that has a hash tag, all of its keys have that slot.
-std::optional<uint16_t> OnlySlotOf(BytesView pattern) {
-  const BytesView text = pattern.substr(0, pattern.find_first_of("*?[\\"));
-  const size_t open = text.find('{');
-  const size_t close = text.find('}', open);
-  if (close == BytesView::npos || close == open + 1) return std::nullopt;
-  return SlotOf(text);
-}
-
-// What a scan's starts on all nodes have in common. Nothing if this node has all of its keys.
-std::optional<uint64_t> NameOfScan(const Client& client, const ScanOptions& options) {
-  const std::optional<uint16_t> slot = OnlySlotOf(options.pattern);
-  if (slot && client.node.Owns(client.node.LogOf(*slot))) return std::nullopt;
-  return client.Sender() ^
-         Crc32c(fmt::format("{} {} {}", options.count, options.type.value_or(""), options.pattern));
-}
-
-// A log could go from a node that the client has yet to scan to one that it has finished. The error
-// is none that libraries retry, since they would go on with this node alone.
-void RequireNoMove(Client& client, std::optional<uint64_t> starting, MapReaders::Verdict map) {
-  bool may_miss = !LogsStay(client) || map != MapReaders::Verdict::kSound;
-  if (starting) {
-    may_miss |= client.node.begun_scans.MayBeOvertaken(*starting);
-    client.node.begun_scans.NoteStart(*starting, may_miss);
+// Those that any slot map of the last hour may have led the client to expect here, last first.
+Task<std::vector<LogId>> LogsToScan(const Node& node) {
+  if (!node.scan_help.shown_here) Reject("CLUSTERDOWN this node is starting");
+  auto shown = co_await Try(node.scan_help.shown_here());
+  if (!shown.ok()) {
+    Reject("CLUSTERDOWN SCAN needs etcd, to learn which logs this node has had; use HARBOR.SCAN");
   }
-  if (!may_miss) return;
-  if (map == MapReaders::Verdict::kLacksOwner) {
-    Reject(
-        "ERR logs are moving to a node that your slot map lacks; read the map again, as with "
-        "CLUSTER "
-        "SLOTS, and start from 0 on every node");
+  std::vector<LogId> logs;
+  for (uint32_t log = shown->size(); log-- > 0;) {
+    const Truth was_here = (*shown)[log];
+    if (was_here == Truth::kUnknown && node.view().settings.level < FormatLevel::kContinuity) {
+      Reject(
+          "ERR logs may have left this node within the hour, so SCAN could miss keys; use "
+          "HARBOR.SCAN until 'harbor upgrade finalize'");
+    }
+    if (was_here != Truth::kNo) logs.push_back(LogId{log});
   }
-  Reject(
-      "ERR logs are moving between nodes, so SCAN could miss keys; start again from 0 on every "
-      "node, or use HARBOR.SCAN");
+  co_return logs;
 }
 
-Task<> Scan(Client& client, Args args, Reply& reply) {
+// Nothing if the log has left that node, or the node is out of reach.
+Task<std::optional<KeyPage>> AskOwner(const Node& node, GetKeyPage request) {
+  const LogId log = request.log;
+  const NodeId owner = node.view().OwnerOf(log).node;
+  Gather<KeyPage> call;
+  call.Add(0, node.scan_help.ask_owner(owner, std::move(request)));
+  while (node.view().OwnerOf(log).node == owner) {
+    auto answer = co_await call.Next(Now() + Node::kRetryPause);
+    if (!answer) continue;
+    for (const Fault passing : {Fault::kNotOwner, Fault::kUnknownOutcome, Fault::kReadOnly,
+                                Fault::kUnreachable, Fault::kTimeout}) {
+      if (answer->result.Is(passing)) co_return std::nullopt;
+    }
+    if (!answer->result->error.empty()) throw Rejection(answer->result->error);
+    co_return std::move(*answer->result);
+  }
+  co_return std::nullopt;
+}
+
+// It never redirects, since a client would take that node's keys for this one's.
+Task<KeyPage> ReadPageAtAnyOwner(Client& client, LogId log, const ScanOptions& options,
+                                 const Bytes& from) {
   Node& node = client.node;
-  Cursors& cursors = node.jobs->cursors;
+  Instant give_up = kNever;
+  while (true) {
+    RequireOwnSite(client);
+    if (client.RouteOf(log).elsewhere == nullptr) {
+      try {
+        const uint16_t slot = FirstSlot(Raw(log), node.view().settings.logs);
+        co_return co_await ReadPage(client, slot, options, from);
+      } catch (const Rejection& rejection) {
+        if (!rejection.redirects() && client.RouteOf(log).elsewhere == nullptr) throw;
+      }
+    } else if (auto page = co_await AskOwner(
+                   node, {log, options, from, client.service().confirms, client.follows})) {
+      co_return std::move(*page);
+    }
+    give_up = std::min(give_up, node.EndOfHold(log, client.follows));
+    if (Now() >= give_up) throw Rejection(node.NoOwner(log, client.follows));
+    co_await node.router.changed().WaitFor(Node::kRetryPause);
+  }
+}
+
+// The first call fixes the logs, and the scan follows them wherever they go.
+Task<> Scan(Client& client, Args args, Reply& reply) {
+  Cursors& cursors = client.node.jobs->cursors;
   const uint64_t cursor = CursorArg(args[1]);
   const ScanOptions options = ParseOptions(args.subspan(2), Type::kNone);
-  const auto starting = cursor == 0 ? NameOfScan(client, options) : std::nullopt;
-  auto map = MapReaders::Verdict::kSound;
-  if (starting) {
-    map = co_await node.map_readers.Judge(client.Sender(), node.begun_scans.knows_past());
-    co_await node.begun_scans.Count(*starting);
-  }
-  const std::vector<uint32_t> logs = ShownLogs(node);
-  const Bytes subject = fmt::format("logs {}", fmt::join(logs, " "));
-  Cursors::Place place = cursor == 0 ? Cursors::Place{subject} : cursors.Load(cursor);
-  if (place.subject != subject) RejectMovedLogs();
-  if (client.BelongsElsewhere()) {
-    Reject("ERR this node is not the primary's; read the slot map, and start SCAN again from 0");
-  }
-  RequireNoMove(client, starting, map);
+  Cursors::Place place = cursor == 0 ? Cursors::Place{} : cursors.Load(cursor);
+  if (!place.subject.empty()) Reject("ERR invalid cursor: it is not for SCAN");
+  RequireOwnSite(client);
+  if (cursor == 0) place.logs = co_await LogsToScan(client.node);
 
   std::vector<Bytes> keys;
   // Goes on to further logs until the page is full, so that a small node is scanned in one call.
-  while (place.part < logs.size() && keys.size() < options.count) {
-    const LogId log{logs[place.part]};
-    std::shared_ptr<KeyPage> page;
-    try {
-      const uint16_t slot = FirstSlot(Raw(log), node.view().settings.logs);
-      page = co_await ReadPage(client, slot, options, place.from);
-    } catch (const Rejection&) {
-      // A client that followed MOVED would take another node's keys for this one's.
-      if (client.RouteOf(log).elsewhere) RejectMovedLogs();
-      throw;
-    }
-    std::ranges::move(page->keys, std::back_inserter(keys));
-    place.from = page->next.value_or("");
-    if (page->next) break;
-    ++place.part;
+  while (!place.logs.empty() && keys.size() < options.count) {
+    KeyPage page = co_await ReadPageAtAnyOwner(client, place.logs.back(), options, place.from);
+    std::ranges::move(page.keys, std::back_inserter(keys));
+    place.from = page.next.value_or("");
+    if (page.next) break;
+    place.logs.pop_back();
   }
-  ReplyPage(reply, place.part == logs.size() ? 0 : cursors.Save(place, cursor), keys);
+  ReplyPage(reply, place.logs.empty() ? 0 : cursors.Save(place, cursor), keys);
 }
 
 // Exact if the log's strings fit one page, and so do its collections.
@@ -396,9 +322,9 @@ Task<> ScanCluster(Client& client, Args args, Reply& reply) {
   if (args[1] == "0") co_return ReplyPage(reply, ClusterCursor(node, 0, ""), {});
   const Bytes from = FirstKeyOf(args[1]);
   const uint16_t slot = SlotOf(args[1]);
-  const auto page = co_await ReadPage(client, slot, options, from);
-  const uint32_t next_log = Raw(node.LogOf(slot)) + (page->next ? 0 : 1);
-  ReplyPage(reply, ClusterCursor(node, next_log, page->next.value_or("")), page->keys);
+  const KeyPage page = co_await ReadPage(client, slot, options, from);
+  const uint32_t next_log = Raw(node.LogOf(slot)) + (page.next ? 0 : 1);
+  ReplyPage(reply, ClusterCursor(node, next_log, page.next.value_or("")), page.keys);
 }
 
 }  // namespace

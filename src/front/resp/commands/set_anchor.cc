@@ -7,7 +7,6 @@ namespace harbor::resp {
 namespace {
 
 constexpr uint64_t kPlaces = 1 << 20;
-constexpr uint64_t kMostLookups = 64;
 
 uint64_t AnchorAt(uint64_t place, BytesView key, BytesView member) {
   const uint64_t hash = Mix(Mix(Crc32c(key)) ^ Crc32c(member));
@@ -22,7 +21,7 @@ std::optional<uint64_t> AnchorOf(const MemberSet& set, BytesView key, BytesView 
 }
 
 std::optional<Bytes> MemberAtAnchor(const MemberSet& set, BytesView key, uint64_t anchor) {
-  const uint64_t end = std::min(set.size(), kMostLookups * kPlaces);
+  const uint64_t end = std::min(set.size(), kMostAnchoredMembers);
   for (uint64_t place = anchor % kPlaces; place < end; place += kPlaces) {
     Bytes member = set.At(place);
     if (AnchorAt(place, key, member) == anchor) return member;

@@ -7,6 +7,9 @@
 
 namespace harbor::resp {
 
+// No anchor finds a member at a later place.
+constexpr uint64_t kMostAnchoredMembers = 1 << 26;
+
 // Nothing if the set lacks it.
 std::optional<uint64_t> AnchorOf(const MemberSet& set, BytesView key, BytesView member);
 // Nothing if it has been removed, or has changed its place.

@@ -36,6 +36,9 @@ struct Call {
   // For a command that may block, unless it is in a transaction or a script.
   BlockingState* blocking = nullptr;
   SizeLimits limits{};
+  bool in_multi = false;
+
+  bool in_script() const { return last_cursor != nullptr; }
 
   // Runs the command that `args` names.
   void Run(const Command& command) const;

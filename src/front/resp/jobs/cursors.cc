@@ -6,14 +6,13 @@ namespace harbor::resp {
 
 uint64_t Cursors::Save(Place place, uint64_t previous, std::optional<uint64_t> anchor) {
   const std::lock_guard lock(mutex_);
-  const uint64_t least = kLeast + (place.is_second_try ? kSecondTry : 0);
-  uint64_t cursor = anchor ? least + kAnchored + *anchor : 0;
+  uint64_t cursor = anchor ? kLeast + kAnchored + *anchor : 0;
   const auto twin = by_cursor_.find(cursor);
   const bool shared = twin != by_cursor_.end() && twin->second->place == place;
   if (shared) Forget(cursor);
   // Random, so that another node's cursor means nothing here.
   while (cursor == 0 || by_cursor_.contains(cursor)) {
-    cursor = least + random_() % kAnchors;
+    cursor = kLeast + random_() % kAnchors;
   }
   oldest_first_.push_back({cursor, previous, std::move(place), shared});
   by_cursor_[cursor] = std::prev(oldest_first_.end());

@@ -15,10 +15,9 @@ namespace harbor::resp {
 class Cursors {
  public:
   struct Place {
-    Bytes subject;    // What is being scanned.
-    size_t part = 0;  // For SCAN, which of the node's logs.
+    Bytes subject;            // The collection. Empty for SCAN.
+    std::vector<LogId> logs;  // Those that a SCAN has left. It is in the last.
     Bytes from;
-    bool is_second_try = false;  // The scan has started again by itself.
 
     bool operator==(const Place&) const = default;
   };
@@ -38,22 +37,22 @@ class Cursors {
   std::optional<Place> Find(uint64_t cursor);
   [[noreturn]] static void RejectUnknown();
 
-  // Any node can tell these from the cursor.
-  static bool IsOfSecondTry(uint64_t cursor) { return cursor >= kLeast + kSecondTry; }
+  // Any node can tell this from the cursor.
   static std::optional<uint64_t> AnchorIn(uint64_t cursor);
 
  private:
   // Cursors have at most 14 digits, which Lua prints in full, and are above the size of any set.
   static constexpr uint64_t kLeast = kAnchors;
   static constexpr uint64_t kAnchored = kAnchors;
-  static constexpr uint64_t kSecondTry = 2 * kAnchors;
 
   struct Saved {
     uint64_t cursor;
     uint64_t previous;
     Place place;
     bool shared = false;  // Several scans were given it, so none may retire it.
-    size_t bytes() const { return 192 + place.subject.size() + place.from.size(); }
+    size_t bytes() const {
+      return 192 + place.subject.size() + place.logs.size() * sizeof(LogId) + place.from.size();
+    }
   };
 
   void Forget(uint64_t cursor);

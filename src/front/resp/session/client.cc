@@ -9,15 +9,8 @@ namespace {
 using LogWork = std::function<Task<>(std::shared_ptr<ServedLog>)>;
 
 Task<> RunToBeConfirmed(Client& client, std::shared_ptr<ServedLog> log, const LogWork& work) {
-  if (const std::string why = WhyNothingIsConfirmed(*log); !why.empty()) throw Rejection(why);
-  Confirmation confirmation(log);
-  const Keepers::Need keepers = confirmation.keepers()->OfWholeLog();
-  if (keepers.of_all.none()) {
-    Reject("NOREPLICAS every peer has a filter, so none could confirm a reply about a whole log");
-  }
-  co_await work(log);
-  confirmation.Request(client.node.options.confirm_timeout);
-  client.shown.push_back({std::move(confirmation), keepers});
+  client.shown.push_back(
+      co_await Shown::By([&] { return work(log); }, log, client.node.options.confirm_timeout));
 }
 
 }  // namespace

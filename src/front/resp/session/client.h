@@ -1,7 +1,6 @@
 #pragma once
 
 #include "front/resp/guards/watched_slots.h"
-#include "front/resp/session/log_page.h"
 #include "front/resp/session/pipeline.h"
 
 namespace harbor::resp {
@@ -35,12 +34,6 @@ struct Watching {
   size_t held_bytes() const { return bytes + 256 * watches.size(); }
 };
 
-// A log that a command which runs by itself has shown to a confirming user.
-struct Shown {
-  Confirmation confirmation;
-  Keepers::Need keepers;
-};
-
 // What commands know of a connection.
 struct Client {
   Node& node;
@@ -67,11 +60,8 @@ struct Client {
   Watching watching;
   bool has_adopted = false;  // A stray watch, so its next try adopts none.
   WatchedSlots watched_slots{node.jobs->lost_watches, node.watch_copies};
-  std::map<uint64_t, ListedTerms> listed;  // By log.
   // Set once the wait before the one that is starting has ended.
   Future<> earlier_wait;
-  // Since when SCAN has told it of every log that left this node.
-  Instant knows_moves_at = connected;
   // Take no more requests, and close after the replies so far.
   bool quitting = false;
   // A wait has found that writes from before may be dropped, so it is to quit soon.

@@ -57,4 +57,22 @@ std::string Confirmation::ErrorFor(const Keepers::Need& need, const Receipts& re
       keepers_->Names(need.of_any & receipts.late));
 }
 
+Task<Shown> Shown::By(std::function<Task<>()> work, std::shared_ptr<ServedLog> log,
+                      Duration timeout) {
+  if (const std::string why = WhyNothingIsConfirmed(*log); !why.empty()) throw Rejection(why);
+  Confirmation confirmation(std::move(log));
+  const Keepers::Need keepers = confirmation.keepers()->OfWholeLog();
+  if (keepers.of_all.none()) {
+    Reject("NOREPLICAS every peer has a filter, so none could confirm a reply about a whole log");
+  }
+  co_await work();
+  confirmation.Request(timeout);
+  co_return Shown{std::move(confirmation), keepers};
+}
+
+Task<std::string> Shown::AwaitError() const {
+  const Receipts receipts = co_await confirmation.Await({&keepers, 1});
+  co_return receipts.Meet(keepers) ? "" : confirmation.ErrorFor(keepers, receipts);
+}
+
 }  // namespace harbor::resp

@@ -54,4 +54,17 @@ class Confirmation {
   std::optional<Instant> deadline_;  // Once it is requested.
 };
 
+// A log that a command which runs by itself has shown to a confirming user.
+struct Shown {
+  Confirmation confirmation;
+  Keepers::Need keepers;
+
+  // Runs `work`, whose reply may name any of the log's keys. Throws a Rejection if no peer could
+  // confirm that.
+  static Task<Shown> By(std::function<Task<>()> work, std::shared_ptr<ServedLog> log,
+                        Duration timeout);
+  // Yields the error that replaces the reply, or an empty text once it is confirmed.
+  Task<std::string> AwaitError() const;
+};
+
 }  // namespace harbor::resp

@@ -19,8 +19,6 @@ class ConfirmingTest : public SessionTest {
     static const std::string kHash = HashPassword("secret");
     options.users = {{"pay", kHash, Access::kAdmin, /*confirms=*/true},
                      {"plain", kHash, Access::kAdmin}};
-    // Or SCAN would refuse, since a log is due to move there.
-    router.SetUp("there", false);
     audit().paused = true;
   }
 

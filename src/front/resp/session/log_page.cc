@@ -125,61 +125,9 @@ void ReplyToken(TermId term, Reply& reply) {
   reply.Bulk(fmt::format("{:x}", Raw(term)));
 }
 
-void NoteListed(const ServedLog& log, Position first, Position end, ListedTerms& listed) {
-  while (first < end) {
-    const TermId term = log.TermAt(first);
-    Position last = log.TermAt(end - 1) == term ? end - 1 : first;
-    while (last + 1 < end && log.TermAt(last + 1) == term) {
-      ++last;
-    }
-    listed.Note(first, last, term);
-    first = last + 1;
-  }
-}
-
 }  // namespace
 
-void ListedTerms::Note(Position first, Position last, TermId term) {
-  const std::optional<TermId> after = At(last + 1);
-  from_.erase(from_.lower_bound(first), from_.upper_bound(last + 1));
-  if (At(first) != term) from_[first] = term;
-  if (after != term) from_[last + 1] = after;
-  while (from_.size() > kMostRanges) {
-    // The range just noted stays.
-    const auto second = std::next(from_.begin());
-    if (second->first <= first) {
-      Blur(from_.begin());
-      from_.erase(from_.begin());
-    } else {
-      Blur(std::prev(from_.end(), 2));
-      from_.erase(std::prev(from_.end()));
-      from_.rbegin()->second.reset();
-    }
-  }
-}
-
-void ListedTerms::Blur(Ranges::const_iterator range) {
-  const auto& [first, term] = *range;
-  if (!term) return;
-  const Position end = std::next(range)->first;
-  Span& span = blurred_.try_emplace(*term, Span{first, end}).first->second;
-  span = {std::min(span.first, first), std::max(span.end, end)};
-}
-
-bool ListedTerms::MayDiffer(Position position, TermId term) const {
-  if (const std::optional<TermId> listed = At(position)) return *listed != term;
-  return std::ranges::any_of(blurred_, [&](const auto& one) {
-    return one.first != term && one.second.first <= position && position < one.second.end;
-  });
-}
-
-std::optional<TermId> ListedTerms::At(Position position) const {
-  const auto next = from_.upper_bound(position);
-  return next == from_.begin() ? std::nullopt : std::prev(next)->second;
-}
-
-Task<> ReplyLogPage(std::shared_ptr<ServedLog> log, LogPage page, ListedTerms& listed,
-                    Reply& reply) {
+Task<> ReplyLogPage(std::shared_ptr<ServedLog> log, LogPage page, Reply& reply) {
   const Position from = page.from;
   const uint64_t count = page.count;
   log->RequireNotOutranked();
@@ -192,15 +140,14 @@ Task<> ReplyLogPage(std::shared_ptr<ServedLog> log, LogPage page, ListedTerms& l
     if (page.after) ReplyToken(*page.after, reply);
     co_return reply.Array(0);
   }
-  const TermId term = log->TermAt(previous);
-  if (page.after ? page.after != TermId{} && page.after != term
-                 : listed.MayDiffer(previous, term)) {
+  if (page.after && page.after != TermId{} && page.after != log->TermAt(previous)) {
     Reject("ERR the log has gone back, and no longer has the entry that was read at {}", previous);
   }
-  if (!page.after && !listed.At(previous) && log->HasDropped(previous) && listed.Warn()) {
+  // What this connection has read proves nothing, since readers share connections.
+  if (!page.after && previous > 0 && log->HasDropped(previous)) {
     Reject(
-        "ERR the log has gone back, and may have had another entry at {}; check yours, and ask "
-        "again",
+        "ERR after a promotion or a loss, another entry may have had position {}; add AFTER, with "
+        "your last token or 0",
         previous);
   }
   std::vector<std::shared_ptr<const Run>> runs;
@@ -225,7 +172,6 @@ Task<> ReplyLogPage(std::shared_ptr<ServedLog> log, LogPage page, ListedTerms& l
     }
   }
   const std::vector<size_t> counts = WhatFits(page, entries);
-  NoteListed(*log, from, from + counts.size(), listed);
   if (page.after) ReplyToken(log->TermAt(from + counts.size() - 1), reply);
   ReplyEntries(page, entries, counts, reply);
 }

@@ -100,56 +100,18 @@ TEST_F(LogPageTest, AnEffectAboveTheLimitIsNotTakenForTheEnd) {
   EXPECT_THAT(Read("1 1 0"), StartsWith("-ERR an effect of entry 1 exceeds"));
 }
 
-// Its parameter is how many entries a term has.
-class ScatteredLookups : public LogPageTest, public testing::WithParamInterface<Position> {};
-
-INSTANTIATE_TEST_SUITE_P(Terms, ScatteredLookups, testing::Values(1, 7, 1000));
-
-TEST_P(ScatteredLookups, DoNotLetAReaderGoOnAcrossAFork) {
-  constexpr Position kLast = 3 * ListedTerms::kMostRanges;
-  constexpr Position kFork = 2 * ListedTerms::kMostRanges;
-  auto& terms = router.store(0).terms;
+TEST_F(LogPageTest, WithNoTokenNoConnectionGoesOnFromWhereAnotherEntryMayHaveBeen) {
   Caller& reader = Connect();
-  for (Position at = 1; at <= kLast; ++at) {
-    reader.Ask("INCR b");
-    terms[at] = TermId{1 + at / GetParam()};
-  }
-  const auto read = [&](Position at) { return reader.Ask(fmt::format("HARBOR.LOG 0 {} 1", at)); };
-  for (Position at = kLast; at > 0; at -= 2) {
-    ASSERT_THAT(read(at), StartsWith("*1 "));
-  }
-
-  terms.erase(terms.upper_bound(kFork), terms.end());
-  terms[kFork] = TermId{5000};
-  for (Position at = kLast; at > 0; at -= 2) {
-    ASSERT_THAT(read(at + 1), StartsWith(at < kFork ? "*1 " : "-ERR the log has gone back")) << at;
-  }
-  for (Position at = kFork; at <= kLast; ++at) {
-    ASSERT_THAT(read(at), StartsWith("*1 ")) << at;
-  }
-}
-
-TEST(ListedTerms, AReadReplacesOnlyItsOwnPositions) {
-  ListedTerms listed;
-  listed.Note(10, 20, TermId{1});
-  listed.Note(14, 15, TermId{2});
-  EXPECT_EQ(listed.At(9), std::nullopt);
-  EXPECT_EQ(listed.At(13), TermId{1});
-  EXPECT_EQ(listed.At(14), TermId{2});
-  EXPECT_EQ(listed.At(16), TermId{1});
-  EXPECT_EQ(listed.At(21), std::nullopt);
-}
-
-TEST(ListedTerms, KeepsTheLatestOfManyScatteredReadsAndInventsNone) {
-  ListedTerms listed;
-  constexpr Position kPlaces = ListedTerms::kMostRanges + 1;
-  for (Position i = 0; i < 3 * kPlaces; ++i) {
-    const Position position = 2 + 2 * (i * 37 % kPlaces);
-    listed.Note(position, position, TermId{1});
-    ASSERT_EQ(listed.At(position), TermId{1});
-    for (Position unread = 1; unread < 2 * kPlaces + 8; unread += 2) {
-      ASSERT_EQ(listed.At(unread), std::nullopt);
-    }
+  reader.Ask("INCR b;INCR b;INCR b");
+  ASSERT_THAT(reader.Ask("HARBOR.LOG 0 1 2"), StartsWith("*2 "));
+  router.store(0).forked_at = 2;
+  const auto refused = StartsWith("-ERR after a promotion or a loss");
+  for (Caller* caller : {&reader, &Connect()}) {
+    EXPECT_THAT(caller->Ask("HARBOR.LOG 0 3 1"), refused);
+    EXPECT_THAT(caller->Ask("HARBOR.LOG 0 2 1 1"), refused);
+    EXPECT_THAT(caller->Ask("HARBOR.LOG 0 2 1"), StartsWith("*1 *3 :2 "));
+    EXPECT_THAT(caller->Ask("HARBOR.LOG 0 3 1"), refused) << "that may have been another reader";
+    EXPECT_THAT(caller->Ask("HARBOR.LOG 0 3 1 AFTER 0"), StartsWith("*2 "));
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include "core/base/checksum.h"
 #include "core/base/slots.h"
+#include "core/runtime/promise.h"
 #include "core/system/host_port.h"
 #include "front/resp/session/client.h"
 
@@ -99,6 +100,10 @@ std::shared_ptr<ServedLog> Node::LastServed(LogId log) const {
   return last == last_served_.end() ? nullptr : last->second;
 }
 
+Task<KeyPage> Node::Answer(GetKeyPage request) {
+  return Start(scope_, AnswerKeyPage(*this, std::move(request))).Get();
+}
+
 void Node::CountWrites(uint32_t writes, Duration latency) {
   const auto& bounds = RespCounters::kLatencyBounds;
   counters.writes += writes;
@@ -109,7 +114,6 @@ void Node::CountWrites(uint32_t writes, Duration latency) {
 Task<> Node::FollowChanges() {
   while (true) {
     view_replies.clear();
-    map_readers.NoteNewView();
     const std::vector<LogId> before = std::exchange(own_logs_, {});
     for (uint32_t number = 0; number < view().settings.logs; ++number) {
       const LogId log{number};
@@ -126,9 +130,6 @@ Task<> Node::FollowChanges() {
 }
 
 void Node::NoteLoss() {
-  last_loss_ = Now();
-  map_readers.NoteMove();
-  begun_scans.NoteMove(Now() + kStaleMapTime);
   for (const auto& [id, client] : clients) {
     client->LoseWatchesOfMovedLogs();
   }

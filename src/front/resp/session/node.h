@@ -2,15 +2,13 @@
 
 #include "front/resp/auth/authenticator.h"
 #include "front/resp/guards/expected_writes.h"
-#include "front/resp/guards/map_read_relay.h"
-#include "front/resp/guards/map_readers.h"
-#include "front/resp/guards/scan_copies.h"
 #include "front/resp/guards/stray_watches.h"
 #include "front/resp/guards/watch_copies.h"
 #include "front/resp/guards/watch_relay.h"
 #include "front/resp/jobs/recent_keys.h"
 #include "front/resp/protocol/counters.h"
 #include "front/resp/protocol/options.h"
+#include "front/resp/session/key_page.h"
 #include "front/resp/session/peer_rounds.h"
 #include "front/resp/session/primary_site.h"
 #include "front/resp/session/request_job.h"
@@ -62,8 +60,6 @@ class Node {
  public:
   // How soon a held request looks again if nothing is heard.
   static constexpr Duration kRetryPause = 50ms;
-  // A slot map that a client read just before a log left may lack the node that it went to.
-  static constexpr Duration kStaleMapTime = 1s;
 
   Node(LogRouter& router, RespOptions options);
 
@@ -91,8 +87,8 @@ class Node {
   // The logs that it serves, or is about to.
   const std::vector<LogId>& own_logs() const { return own_logs_; }
   bool Owns(LogId log) const { return std::ranges::binary_search(own_logs_, log); }
-  // When one of those last went to another node, if ever.
-  std::optional<Instant> last_loss() const { return last_loss_; }
+  // For another node. Fails with kNotOwner if this port closes first.
+  Task<KeyPage> Answer(GetKeyPage request);
   void CountWrites(uint32_t writes, Duration latency);
 
   LogRouter& router;
@@ -108,10 +104,7 @@ class Node {
   PrimarySite primary_site{router, options.find_primary, [this] { view_replies.clear(); }};
   RecentKeys recent_keys;
   ExpectedWrites expected_writes;
-  BegunScans begun_scans{router};
-  MapReaders map_readers{router};
-  MapReadRelay map_read_relay;
-  ScanCopies scan_copies{router, begun_scans};
+  ScanHelp scan_help;
   WatchCopies watch_copies{router, jobs->lost_watches};
   WatchRelay watch_relay{router, jobs->lost_watches};
   StrayWatches stray_watches;
@@ -126,7 +119,6 @@ class Node {
   Task<> FollowWatermarks(std::shared_ptr<ServedLog> served);
 
   std::vector<LogId> own_logs_;
-  std::optional<Instant> last_loss_;
   // For a WAIT that a log leaves behind, or that cannot take its new owner's word.
   std::map<LogId, std::shared_ptr<ServedLog>> last_served_;
   Scope scope_;

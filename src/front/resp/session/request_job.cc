@@ -168,6 +168,7 @@ void RequestJob::RunCommand(const RequestList& list, const RequestList::Request&
     Call call{transaction,       args,         reply, context_->cursors,
               context_->scripts, script_time_, used,  tally};
     call.limits = context_->sizes;
+    call.in_multi = &list != plan_.list.get();
     if (plan_.waiter) call.blocking = &blocking_;
     call.Run(*request.command);
   } catch (const Abort&) {

@@ -320,11 +320,11 @@ Task<> Session::RunLone() {
 }
 
 Task<> Session::HoldReply(Bytes text, std::vector<Shown> shown, std::optional<Bytes>& late_reply) {
-  for (const auto& [confirmation, keepers] : shown) {
-    const Receipts receipts = co_await confirmation.Await({&keepers, 1});
-    if (receipts.Meet(keepers)) continue;
+  for (const Shown& log : shown) {
+    const std::string error = co_await log.AwaitError();
+    if (error.empty()) continue;
     text.clear();
-    Reply(text, client_.protocol).Error(confirmation.ErrorFor(keepers, receipts));
+    Reply(text, client_.protocol).Error(error);
     ++node_.counters.unconfirmed;
     ++node_.counters.errors;
     break;

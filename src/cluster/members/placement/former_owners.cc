@@ -1,0 +1,45 @@
+#include "cluster/members/placement/former_owners.h"
+
+namespace harbor {
+namespace {
+
+constexpr NodeId kAnyNode{};
+
+std::map<NodeId, MetaStore::Revision> LeftWithinTheHour(const View& view, LogId log,
+                                                        MetaStore::Revision hour_old) {
+  auto left_at = view.OwnerOf(log).former.value_or(FormerOwners{{{kAnyNode, 0}}}).left_at;
+  for (auto& [node, revision] : left_at) {
+    if (revision == 0) revision = view.RevisionOf(OwnerKey(log));
+  }
+  std::erase_if(left_at, [hour_old](const auto& one) { return one.second <= hour_old; });
+  return left_at;
+}
+
+}  // namespace
+
+Owner FirstOwner(const Settings& settings, NodeId node, Epoch epoch) {
+  Owner first{node, epoch};
+  if (settings.level >= FormatLevel::kContinuity) first.former.emplace();
+  return first;
+}
+
+Owner NextOwner(const View& view, LogId log, NodeId node, Epoch epoch,
+                MetaStore::Revision hour_old) {
+  Owner next = FirstOwner(view.settings, node, epoch);
+  if (!next.former || view.RevisionOf(OwnerKey(log)) == 0) return next;
+  next.former = FormerOwners{LeftWithinTheHour(view, log, hour_old), hour_old};
+  // After `recover` that is no node, for which a slot map shows any.
+  next.former->left_at[view.OwnerOf(log).node] = 0;
+  next.former->left_at.erase(node);
+  return next;
+}
+
+Truth WasShownFor(const View& view, LogId log, NodeId node, MetaStore::Revision hour_old) {
+  const NodeId owner = view.OwnerOf(log).node;
+  if (owner == node || owner == kAnyNode) return Truth::kYes;
+  const auto left_at = LeftWithinTheHour(view, log, hour_old);
+  if (left_at.contains(node)) return Truth::kYes;
+  return left_at.contains(kAnyNode) ? Truth::kUnknown : Truth::kNo;
+}
+
+}  // namespace harbor

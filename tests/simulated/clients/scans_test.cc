@@ -1,0 +1,198 @@
+// A scan of every node of a slot map misses no key, however logs move meanwhile.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "cluster/members/placement/planning.h"
+#include "core/base/slots.h"
+#include "testkit/simulator/client_ports.h"
+#include "testkit/simulator/scenario.h"
+
+namespace harbor::simulate {
+namespace {
+
+using testing::StartsWith;
+using User = ClientPorts::User;
+using Keys = std::multiset<Bytes>;
+
+Plan PlanOf(Topology topology, FormatLevel ceiling) {
+  Plan plan = MakePlan(topology);
+  plan.logs = 5;
+  plan.ceiling = ceiling;
+  return plan;
+}
+
+class Scans : public testing::Test {
+ protected:
+  explicit Scans(Topology topology = Topology::kAlone, FormatLevel ceiling = FormatLevel::kNewest)
+      : scenario(PlanOf(topology, ceiling)) {
+    Settle();
+    for (int i = 0; i < 40; ++i) {
+      const Bytes key = *keys.insert(fmt::format("pay{}", i));
+      Node* owner = site.Owner(LogOfSlot(SlotOf(key), scenario.plan().logs));
+      EXPECT_EQ(Ask(*owner, {"SET", key, "1"}).text, "OK");
+    }
+  }
+
+  void Settle() {
+    scenario.RunFor(20s);
+    scenario.Await("the logs to stay", [&] {
+      return PlanMoves(site.view(), /*balance=*/true).empty() &&
+             std::ranges::all_of(scenario.logs(), [&](LogId log) { return site.Owner(log); });
+    });
+    ports.Join(site);
+    scenario.RunFor(1ms);
+  }
+
+  load::Reply Ask(Node& node, load::Command command) {
+    return scenario.Attempt(ports.Exchange(node, user, {std::move(command)}))->at(0);
+  }
+
+  // Yields the next cursor, or the error.
+  Bytes Page(Node& node, const Bytes& cursor) {
+    const load::Reply page = Ask(node, {"SCAN", cursor, "MATCH", "pay*", "COUNT", "3"});
+    if (page.IsError()) return page.text;
+    for (const load::Reply& key : page.items.at(1).items) {
+      found.insert(key.text);
+    }
+    return page.items.at(0).text;
+  }
+
+  void Scan(Node& node, Bytes cursor = "0") {
+    do {
+      cursor = Page(node, cursor);
+      ASSERT_TRUE(std::isdigit(cursor.at(0))) << cursor;
+    } while (cursor != "0");
+  }
+
+  std::set<Node*> Map() {
+    std::set<Node*> owners;
+    for (const LogId log : scenario.logs()) {
+      owners.insert(site.Owner(log));
+    }
+    return owners;
+  }
+
+  void ScanAllBut(const std::set<Node*>& map, const Node* left_out = nullptr) {
+    for (Node* node : map) {
+      if (node != left_out) Scan(*node);
+    }
+  }
+
+  void ExpectAllFound() { EXPECT_EQ(std::set(found.begin(), found.end()).size(), keys.size()); }
+
+  void Drain(const Node& node) {
+    site.SetDuty(node, Duty::kDraining);
+    Settle();
+  }
+
+  void Restart(Node& node) {
+    node.machine.Crash();
+    Settle();
+    site.Boot(node);
+    Settle();
+  }
+
+  Scenario scenario;
+  Site& site = scenario.primary();
+  ClientPorts ports;
+  User user = User::kPlain;
+  Keys keys;
+  Keys found;
+};
+
+TEST_F(Scans, MissNoLogThatLeavesTheLastNodeThoughThatRestarts) {
+  const std::set<Node*> map = Map();
+  Node& last = scenario.Owner(site);
+  ScanAllBut(map, &last);
+  Drain(last);
+  Restart(last);
+  Scan(last);
+  ExpectAllFound();
+}
+
+TEST_F(Scans, MissNoLogThatGoesToANodeWhichTheMapLacks) {
+  Node& absent = scenario.Owner(site);
+  absent.machine.Crash();
+  Settle();
+  const std::set<Node*> map = Map();
+  site.Boot(absent);
+  Settle();
+  ASSERT_TRUE(Map().contains(&absent));
+  ScanAllBut(map);
+  ExpectAllFound();
+}
+
+TEST_F(Scans, FollowALogThroughAMoveAndTheDeathOfItsNextOwner) {
+  Node& node = scenario.Owner(site);
+  Scan(node);
+  const Keys of_node = std::exchange(found, {});
+  const Bytes cursor = Page(node, "0");
+  ASSERT_NE(cursor, "0");
+  Drain(node);
+  scenario.Owner(site).machine.Crash();
+  Scan(node, cursor);
+  EXPECT_EQ(found, of_node);
+}
+
+TEST_F(Scans, AskEtcdSinceANodeMayNotHaveHeardOfALogThatIsHandedToIt) {
+  Node& node = scenario.Owner(site);
+  site.etcd().down = true;
+  EXPECT_THAT(Page(node, "0"), StartsWith("CLUSTERDOWN SCAN needs etcd"));
+  site.etcd().down = false;
+  ScanAllBut(Map());
+  ExpectAllFound();
+}
+
+TEST_F(Scans, RepeatKeysForAnHourAndARestartBringsNoOldOnesBack) {
+  Node& drained = scenario.Owner(site);
+  Drain(drained);
+  scenario.RunFor(58min);
+  Scan(drained);
+  EXPECT_FALSE(std::exchange(found, {}).empty());
+  scenario.RunFor(4min);
+  ScanAllBut(Map());
+  Scan(drained);
+  EXPECT_EQ(std::exchange(found, {}), keys);
+
+  // The claim of any log tells a new process which records are old.
+  Restart(scenario.Owner(site));
+  Restart(drained);
+  Scan(drained);
+  EXPECT_TRUE(found.empty());
+}
+
+class ScansOfAPair : public Scans {
+ protected:
+  ScansOfAPair() : Scans(Topology::kPair) {}
+};
+
+TEST_F(ScansOfAPair, ShowAConfirmingUserNoKeyThatThePeerLacksThoughAnotherNodeReadsIt) {
+  Node& drained = scenario.Owner(site);
+  Drain(drained);
+  user = User::kConfirming;
+  Scan(drained);
+  EXPECT_FALSE(found.empty());
+  scenario.intercept = [](const Scenario::Message& message) {
+    return Scenario::Fate{.lost = CrossesLink(message)};
+  };
+  EXPECT_THAT(Page(drained, "0"), StartsWith("UNCONFIRMED"));
+}
+
+class ScansBeforeFinalizing : public Scans {
+ protected:
+  ScansBeforeFinalizing() : Scans(Topology::kAlone, FormatLevel::kSafeguards) {}
+};
+
+TEST_F(ScansBeforeFinalizing, FailForAnHourAfterAMove) {
+  EXPECT_THAT(Page(scenario.Owner(site), "0"), StartsWith("ERR logs may have left this node"));
+  scenario.RunFor(61min);
+  ScanAllBut(Map());
+  EXPECT_EQ(found, keys);
+  Node& drained = scenario.Owner(site);
+  Drain(drained);
+  EXPECT_THAT(Page(drained, "0"), StartsWith("ERR logs may have left this node"));
+}
+
+}  // namespace
+}  // namespace harbor::simulate
