@@ -8,11 +8,15 @@
  * The first owner may end its grant and make another. An heir may serve only reads, as below full width.
  * With LOSS, an operator may give up what stream 0 held. With STOPS, an owner may stop and tell etcd that its grant
  * is spent, which etcd may forget.
+ * With WAYBILLS, each batch that goes to a stream has its owner's leave to be shipped by the lander, which does so
+ * as early as it may. Shipping later, as for a silent owner only, is no worse. No code does this yet.
  *
  * The invariants:
  *   nothing_lost    An entry that was acknowledged or shown is at its position in every later owner's log,
  *                   unless an heir has reported a loss. So is none of a former owner's that came too late.
  *   no_stale_read   A read or a write that begins after an heir serves never succeeds at a former owner.
+ *   no_fork         A shipped entry is at its position in every later owner's log, unless an heir has reported a loss.
+ *   peer_not_ahead  An owner's read has every shipped entry. So has the end that it compares with a peer's.
  *
  * Each of these weakenings must fail:
  *   NO_CLOSE          an heir reads the streams without closing them
@@ -32,6 +36,15 @@
  *   LOSS_IN_MEMORY    only the lander that gave the data up does, as if it served only reads (with LOSS)
  *   OPEN_AFTER_LOSS   a grant forgets a stream's loss without storing first (with LOSS)
  *   SPENT_UNSTORED    an owner calls its grant spent before it has stored what landed (with STOPS)
+ * And with WAYBILLS:
+ *   SHIP_EARLY        a lander ships a batch while it commits it
+ *   SHIP_CLOSED       it ships one whose grant was closed during the commit
+ *   SHIP_REPLAYED     a stream's heir ships what it finds
+ *   SHIP_FOR_EARLIER  a lander ships a batch because a later grant of its log is open
+ *   END_BILLED        an owner ends its grant while a batch with a waybill is under way
+ *   SPENT_BILLED      it calls its grant spent then (with STOPS)
+ *   READ_BILLED       it answers a read then
+ *   REST_BILLED       it gives that batch up, and goes on serving reads (with STOPS)
  *
  * Assumed, since takeover.pml checks it: a log or a stream is a register that only its newest owner can
  * write, and a proof of ownership succeeds only for that owner.
@@ -76,6 +89,9 @@ byte acked[POSITIONS];
 byte serving;
 bool reported;
 
+/* What a peer may have from landers. */
+byte shipped[POSITIONS];
+
 /* What is on the network. */
 byte grants, maker[GRANTS + 1];
 byte sent[STREAMS], receipts;
@@ -86,13 +102,14 @@ byte freed;            /* batches */
 byte held[LANDERS], committing[LANDERS], open[LANDERS], obeyed[LANDERS];
 
 /* Each owner's memory. */
-mtype = { Waiting, Writing, Reading };
+mtype = { Waiting, Writing, Reading, Closed };
 mtype doing[OWNERS] = Waiting;
 byte shown[OWNERS], live[OWNERS], streams[OWNERS], pulled[OWNERS], heard[OWNERS];
 bool busy[OWNERS], stale[OWNERS], told[OWNERS], must_store[OWNERS];
+bool billed[OWNERS]; /* the batch under way has left with a waybill */
 
 byte i, entry;
-bool nothing_lost, no_stale_read;
+bool nothing_lost, no_stale_read, no_fork, peer_not_ahead;
 
 inline Require(property, holds) { property = (holds); assert(property); property = false }
 
@@ -104,10 +121,24 @@ inline Show(o, p, writer) {
   acked[p] = writer
 }
 
+#define WriterOf(b) (maker[GrantOf(b)] + 1)
+
+inline Ship(b) {
+#ifdef WAYBILLS
+  i = b % POSITIONS;
+  Require(no_fork, reported || shipped[i] == 0 || shipped[i] == WriterOf(b));
+  Require(no_fork, reported || WriterOf(b) == serving + 1 || i < shown[serving]);
+  Require(no_fork, reported || i >= stored || log[i] == WriterOf(b));
+  shipped[i] = WriterOf(b); i = 0
+#else
+  skip
+#endif
+}
+
 inline Acknowledge(o) {
   Require(no_stale_read, !stale[o]);
   Show(o, shown[o], o + 1);
-  shown[o]++; busy[o] = false
+  shown[o]++; busy[o] = false; billed[o] = false
 }
 
 inline StoreThrough(o, last) {
@@ -143,13 +174,28 @@ active proctype Handoffs() {
 #define Confirms(l, b) (open[l] == GrantOf(b))
 #endif
 
+#if defined(SHIP_CLOSED)
+#define Ships(l, b) true
+#elif defined(SHIP_FOR_EARLIER)
+#define Ships(l, b) (open[l] != 0)
+#else
+#define Ships(l, b) Confirms(l, b)
+#endif
+
 proctype Lander(byte l; byte b) {
   do
   :: d_step { Has(sent[StreamOf(l)], b) && open[l] == GrantOf(b) && committing[l] == 0 ->
        committing[l] = b + 1 }
   :: d_step { committing[l] == b + 1 && Current(l) ->
        held[l] = held[l] | Bit(b); landed[StreamOf(l)] = held[l];
-       receipts = receipts | (Confirms(l, b) -> Bit(b) : 0); committing[l] = 0 }
+       receipts = receipts | (Confirms(l, b) -> Bit(b) : 0); committing[l] = 0;
+       if :: Ships(l, b) -> Ship(b) :: else fi }
+#ifdef SHIP_EARLY
+  :: d_step { committing[l] == b + 1 && Confirms(l, b) -> Ship(b) }
+#endif
+#ifdef SHIP_REPLAYED
+  :: d_step { l > 0 && l < EPOCHS && Current(l) && Has(held[l], b) -> Ship(b) }
+#endif
   :: d_step { Current(l) && Has(held[l] & freed, b) ->
        held[l] = held[l] & ~Bit(b); landed[StreamOf(l)] = held[l] }
   :: d_step { b % POSITIONS == 0 && Has(opening[l], GrantOf(b)) && maker[GrantOf(b)] >= obeyed[l] &&
@@ -189,6 +235,9 @@ proctype Pair(byte o; byte l) {
 #endif
        opening[l] = opening[l] | Bit(live[o]) }
   :: d_step { doing[o] == Writing && busy[o] && live[o] && Has(opening[l], live[o]) ->
+#ifdef WAYBILLS
+       billed[o] = true;
+#endif
        sent[StreamOf(l)] = sent[StreamOf(l)] | Bit(Batch(live[o], shown[o])) }
   :: d_step { doing[o] == Waiting && MayCollect(o) && Has(named, StreamOf(l)) && Proves(l) && o >= obeyed[l] ->
        obeyed[l] = o;
@@ -238,7 +287,8 @@ inline Inherit(o, role) {
   :: else -> break
   od;
   for (i : 0 .. POSITIONS - 1) {
-    Require(nothing_lost, reported || acked[i] == 0 || (i < shown[o] && (i >= stored || log[i] == acked[i])))
+    Require(nothing_lost, reported || acked[i] == 0 || (i < shown[o] && (i >= stored || log[i] == acked[i])));
+    Require(no_fork, reported || shipped[i] == 0 || (i < shown[o] && (i >= stored || log[i] == shipped[i])))
   }
   if :: role == Writing -> spent = false; granted = 0; named = 0; since = 0; freed = Bit(grants * POSITIONS) - 1 :: else fi;
   i = 0; pulled[o] = 0; heard[o] = 0; told[o] = false; must_store[o] = false
@@ -255,15 +305,29 @@ inline MakeGrant(o, set) {
 #else
 #define Frees(o) stored
 #endif
-#ifdef END_UNSTORED
+#if defined(END_UNSTORED)
 #define MayEnd(o) true
-#else
+#elif defined(END_BILLED)
 #define MayEnd(o) (stored == shown[o])
-#endif
-#ifdef SPENT_UNSTORED
-#define IsSpent(o) true
 #else
+#define MayEnd(o) (stored == shown[o] && !billed[o])
+#endif
+#if defined(SPENT_UNSTORED)
+#define IsSpent(o) true
+#elif defined(SPENT_BILLED)
 #define IsSpent(o) (stored == shown[o])
+#else
+#define IsSpent(o) (stored == shown[o] && !billed[o])
+#endif
+#ifdef READ_BILLED
+#define MayRead(o) true
+#else
+#define MayRead(o) (!billed[o])
+#endif
+#ifdef REST_BILLED
+#define AfterStop(o) Reading
+#else
+#define AfterStop(o) (billed[o] -> Closed : Reading)
 #endif
 #ifdef LATE_RECEIPT
 #define Counted(o) (grants > 0 && maker[grants] == (o) -> grants : 0)
@@ -278,8 +342,11 @@ proctype Owner(byte o) {
   :: d_step { busy[o] && o == owner -> StoreThrough(o, shown[o] + 1); Acknowledge(o) }
   :: d_step { Writes(o) && o == owner && stored < shown[o] -> StoreThrough(o, shown[o]); skip }
   :: d_step { live[o] && o == owner -> freed = freed | (Bit(Batch(live[o], Frees(o))) - 1) }
-  :: d_step { doing[o] != Waiting && o == owner -> /* a read */
-       for (i : 0 .. POSITIONS - 1) { Require(no_stale_read, reported || acked[i] == 0 || i < shown[o]) }
+  :: d_step { (doing[o] == Writing || doing[o] == Reading) && o == owner && MayRead(o) -> /* a read */
+       for (i : 0 .. POSITIONS - 1) {
+         Require(no_stale_read, reported || acked[i] == 0 || i < shown[o]);
+         Require(peer_not_ahead, reported || shipped[i] == 0 || i < shown[o])
+       }
        i = 0 }
 
   :: d_step { MayGrant(o) -> MakeGrant(o, Bit(STREAMS) - 1) }
@@ -289,7 +356,8 @@ proctype Owner(byte o) {
        granted = 0; named = 0; since = 0; freed = Bit(grants * POSITIONS) - 1 }
 #ifdef STOPS
   :: d_step { Writes(o) && o == claimed && granted ->
-       spent = IsSpent(o); doing[o] = Reading; busy[o] = false; live[o] = 0; streams[o] = 0 }
+       spent = IsSpent(o); doing[o] = AfterStop(o); busy[o] = false; billed[o] = false;
+       live[o] = 0; streams[o] = 0 }
 #endif
 
   :: d_step { doing[o] == Waiting && o == owner && o == claimed && HeardEnough(o) -> Inherit(o, Writing) }

@@ -1,0 +1,51 @@
+# Shipping without the owner: the rules, before the code
+
+**Problem.** At full size the worst log's lag is 337 ms at p99, and three rounds of tuning did not move it. A study of 0.4.1 found why.
+A healthy write takes 50 ms, of which 7.5 is the wait for the owner's 16 ms shipping round and 40.7 the link. Only the owner ships it, and only the owner hears the receipt.
+So 13 or 14 of 16 stalls of an owner stranded an acknowledged write, and the worst of 400 logs follows the worst machine.
+
+The study's prototype, on 10 + 18 nodes at 28,000 writes a second, two runs each:
+
+| | 0.4.1 | The owner ships before it replies | The lander ships |
+| --- | ---: | ---: | ---: |
+| Lag as any node knows it, when an owner stops for 200 ms | 242, 243 ms | 42, 44 | 42, 44 |
+| Link bytes a write | 54 | 60, and 90 with a 2 ms tick | 53, and 62 to 71 |
+| Keys that DR lacked when all primary nodes were killed at once, six runs | 28 to 405 | | 0 |
+| Write p50 on a shared real disk | 2.1, 2.5 ms | | 3.5, 5.3 |
+
+A lander that ships only a silent owner's tail gave 50 to 62 ms at almost no cost. The prototype could fork DR, so the rules were modelled first. **None of this is built yet.**
+
+## Who may ship: `own_grant.pml` with `WAYBILLS`
+
+A *waybill* is the owner's leave for a lander to ship one batch. I extended the model of a primary's commits, and wrote no new one, since every hazard is a race with a step that it already had.
+The lander ships at the first moment allowed. Any later moment is then covered too, so one search serves for both forms of shipping by the lander. Shipping by the owner after the commit needs no new rule.
+
+1. **A lander ships a batch exactly if it would confirm it:** committed, and under a grant that is still open after the commit. It may then ship at any later time, even after an heir has closed the grant, because that heir has collected the batch.
+2. **Waybills live in memory.** A stream's heir cannot know whether a record was committed before or after its grant was closed, so it ships nothing that it finds (`SHIP_REPLAYED`).
+3. **An owner ends its grant, or calls it spent, only once the batch under way is stored too.** Today it waits only for what it has shown (`END_BILLED`, `SPENT_BILLED`). This is the fork that the study predicted.
+4. **DR can be ahead of the owner's memory, by that one batch.** The study had missed this. A client could read a write on DR and then not find it on the primary (`READ_BILLED`).
+   So a read that arrives while such a batch is under way waits for it. That suits the plan to use the next commit as a read's proof.
+   The same holds wherever the owner compares its end with a peer's: a probe or a recall must count the batch, or it would report a loss, and `SetWatermark` asserts that a watermark is within the log.
+5. **An owner that rests with such a batch under way must record it in etcd, or serve no reads** (`REST_BILLED`). The model has the second. Its clients must not be told that the write had no effect.
+
+Five searches hold, with 30,000 to 289,000 states. Each of eight weakenings fails.
+The model keeps today's limit of one batch under way. Pipelining commits would need it changed.
+
+## Who may answer: `relayed_watermarks.pml`
+
+A *relay* is a node that answers for a watermark of a log that it does not own. The study called it a witness, but that word now names the third site.
+
+1. **A watermark is a base and the receipts of one grant.** The base is the owner's watermark, with the grant that the owner then knew. A base of another grant replaces both the position and the ranges beyond a gap.
+   Keeping the ranges, or keeping the higher position, each gives a false answer: a revocation forgets what lay beyond a gap, and the gap is then filled by another way.
+2. **The owner and the relay can share that one pure function.** In the model they differ only in where a base comes from.
+3. **A relay that restarts knows nothing** until its next base.
+4. **The owner may adopt a relay's answer, and trim or confirm a write by it, if it names the owner's present grant.** Otherwise a late answer brings back a watermark that a loss had ended (`ADOPT_ANY`). An heir has no grant until it has probed, so until then it may only show the answer.
+5. **An answer is no proof that DR has not been promoted.** It cannot stand for the fresh receipt that a bare wait or a confirming read needs. That was not modelled; it is simply not allowed.
+6. **After more than m disks of DR lose a stream, only time ends a relay's answer.** So it must lapse, as a source's trust in landers does after 10 s.
+
+It holds in 895,000 states, and in 3.8 million with a loss. Each of seven weakenings fails.
+
+**A wrong start.** The first version kept every message on the network for ever, as the other models do. With four kinds of message that took 10 million states, and with a loss it had not ended after 280 s.
+Now each kind but receipts has one late copy, which newer ones may pass. All seven weakenings still fail, but a fault that needs two late messages of one kind would be missed.
+
+The two models meet only by assumption: what a lander ships is in the primary's log, so DR's entries need no names in the second.
