@@ -11,6 +11,7 @@ from pathlib import Path
 
 FOLDER = Path(__file__).resolve().parent
 MODELS = sorted(path.stem for path in FOLDER.glob("*.pml"))
+DEPTHS = {"witness": 1_000_000}  # Of the searches that go deeper than Spin allows by default.
 
 
 @dataclass
@@ -28,7 +29,7 @@ def check(model: str, defines: list[str], optimise: str) -> Outcome:
 
         run("spin", *(f"-D{define}" for define in defines), "-a", str(FOLDER / f"{model}.pml"))
         run("gcc", optimise, "-w", "-DSAFETY", "-DNOREDUCE", "-o", "pan", "pan.c")
-        report = run("./pan", "-E", "-n", "-w22")
+        report = run("./pan", "-E", "-n", "-w22", f"-m{DEPTHS.get(model, 10_000)}")
     states = re.search(r"([\d.e+]+) states, stored", report)
     broken = re.search(r"assertion violated (\w+)", report)
     complete = "errors: 0" in report and not re.search("not completed|too small", report)

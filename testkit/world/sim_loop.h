@@ -24,6 +24,7 @@ class SimLoop final : public Loop {
   static SimLoop& Current() { return static_cast<SimLoop&>(*Loop::current); }
 
   Instant Now() override { return scheduler_.now(); }
+  Instant BootNow() override { return boot_base_ + (Now() - rate_set_at_) * boot_percent_ / 100; }
   WallMs WallNow() override;
   uint64_t Random() override { return scheduler_.rng().Next(); }
   void Post(Callback callback) override { At(Now(), std::move(callback)); }
@@ -36,6 +37,12 @@ class SimLoop final : public Loop {
 
   const std::string& name() const { return name_; }
   void set_wall_skew(Duration skew) { wall_skew_ = skew; }
+  // From now on BootNow runs at this percentage of the true rate.
+  void SetBootRate(int percent) {
+    boot_base_ = BootNow();
+    rate_set_at_ = Now();
+    boot_percent_ = percent;
+  }
   // Says that the offloaded work now running has blocked for this long. The total is capped,
   // since it is charged at once, and a slow disk that recovers must not stay slow.
   void Block(Duration time) { blocked_ = std::min<Duration>(blocked_ + time, 10s); }
@@ -56,6 +63,9 @@ class SimLoop final : public Loop {
   Scheduler& scheduler_;
   std::string name_;
   Duration wall_skew_{};
+  Instant boot_base_{};
+  Instant rate_set_at_{};
+  int boot_percent_ = 100;
   Duration blocked_{};
   bool paused_ = false;
   bool stopped_ = false;

@@ -22,6 +22,8 @@ class Loop {
   virtual ~Loop() = default;
 
   virtual Instant Now() = 0;
+  // Unlike Now, it goes on while the machine is suspended. The two are not comparable.
+  virtual Instant BootNow() { return Now(); }
   virtual WallMs WallNow() = 0;
   virtual uint64_t Random() = 0;
 
@@ -52,6 +54,7 @@ class Loop {
 };
 
 inline Instant Now() { return Loop::current->Now(); }
+inline Instant BootNow() { return Loop::current->BootNow(); }
 inline WallMs WallNow() { return Loop::current->WallNow(); }
 inline uint64_t Random() { return Loop::current->Random(); }
 

@@ -53,6 +53,12 @@ Instant AsioLoop::Now() {
   return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now());
 }
 
+Instant AsioLoop::BootNow() {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return Instant(1s * time.tv_sec + 1us * (time.tv_nsec / 1000));
+}
+
 WallMs AsioLoop::WallNow() {
   return (std::chrono::system_clock::now() + wall_skew_).time_since_epoch() / 1ms;
 }

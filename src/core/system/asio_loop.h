@@ -45,6 +45,7 @@ class AsioLoop final : public Loop {
   void set_wall_skew(Duration skew) { wall_skew_ = skew; }
 
   Instant Now() override;
+  Instant BootNow() override;
   WallMs WallNow() override;
   uint64_t Random() override { return random_(); }
   void Post(Callback callback) override;

@@ -99,6 +99,7 @@ class LogContext {
   DeleteRation deletes{cluster};
   UnsureKeys unsure;
   StepTimes steps;
+  PactLease first_lease;  // It lasts until the node has one of its own.
 
  private:
   DemandShares::User tail_{node->tails};

@@ -42,7 +42,8 @@ class ServedLog {
   virtual bool HasDropped(Position /*position*/) const { return false; }
   // As History's.
   virtual LogTime DatesAt(Position /*position*/, WallMs time_ms) const { return time_ms; }
-  // Throws kUnavailable once another cluster has been promoted. Read checks this itself.
+  // Throws kUnavailable once another cluster has been promoted, or may have been under a
+  // witness's grant. Read checks this itself.
   virtual void RequireNotOutranked() const {}
 
   // Empty until the peer has answered this owner. A closed log keeps its last.
@@ -83,6 +84,8 @@ class LogRouter {
   virtual std::optional<Wait> WaitOf(LogId /*log*/) const { return std::nullopt; }
   virtual const View& view() const = 0;
   virtual NodeId self() const = 0;
+  // Whether this node is of a primary that serves on a lease, and has none.
+  virtual bool LacksLease() const { return false; }
   // The date by which keys expire.
   virtual WallMs Date() const = 0;
   // Notified when the view changes, and when a log opens or closes here.

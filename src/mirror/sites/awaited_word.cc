@@ -79,7 +79,8 @@ Task<> KeepTellingPeers(OpenLog& open_log) {
     }
     while (auto answer = co_await answers.Next()) {
       const Word theirs = answer->result.ok() ? *answer->result : Word{};
-      if (theirs) known_by[own.peers[answer->tag].id] = theirs->ruled;
+      if (theirs && (theirs->witness || !word->witness))
+        known_by[own.peers[answer->tag].id] = theirs->ruled;
       std::ignore = co_await Try(Hear(cluster, theirs));
     }
   }
@@ -137,7 +138,10 @@ Word WordToSend(const Cluster& cluster) {
 }
 
 void StoreIfNews(Settings& settings, const Word& heard) {
-  if (heard && MayStore(settings, *heard)) settings.awaited = *heard;
+  if (!heard || !MayStore(settings, *heard)) return;
+  settings.awaited = *heard;
+  if (settings.level < FormatLevel::kContinuity) settings.awaited->witness.reset();
+  settings.witness = settings.awaited->witness;
 }
 
 void KeepLater(Word& known, Word heard) {

@@ -46,6 +46,7 @@ class LogHost final : public LogRouter {
   std::optional<Wait> WaitOf(LogId log) const override;
   const View& view() const override { return cluster_.view(); }
   WallMs Date() const override { return cluster_.clock().Civil(); }
+  bool LacksLease() const override { return cluster_.lease().HasLapsed(); }
   NodeId self() const override { return cluster_.self(); }
   Signal& changed() override { return changed_; }
 

@@ -53,6 +53,15 @@ struct LogStatus {
                 last_break, open_gaps, ruler, ruler_since, backlog_ms, past, prefixes);
 };
 
+// Of a cluster that has a witness.
+struct FenceStatus {
+  bool lacks_lease = false;
+  // Only the node in charge says why a promotion could not fence the primary now. Empty if it
+  // could.
+  std::optional<std::string> obstacle;
+  HARBOR_FIELDS(lacks_lease, obstacle);
+};
+
 struct NodeStatus {
   std::string name;
   uint64_t disk_bytes = 0;
@@ -62,7 +71,9 @@ struct NodeStatus {
   std::string disk_problem;        // Why its disk takes no writes, or empty.
   std::vector<LogStatus> streams;  // The landing streams that it holds.
   std::vector<LogStatus> branch_logs;
-  HARBOR_FIELDS(name, disk_bytes, free_bytes, repair, logs, disk_problem, streams, branch_logs);
+  Added<FenceStatus> fence;
+  HARBOR_FIELDS(name, disk_bytes, free_bytes, repair, logs, disk_problem, streams, branch_logs,
+                fence);
 };
 
 struct GetNodeStatus {

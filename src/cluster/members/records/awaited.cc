@@ -34,6 +34,7 @@ Ruling AwaitedSince(const Settings& before, const Settings& after, const Peer& p
 AwaitedPeers WordOf(const Settings& before, const Settings& after) {
   const Reign reign{after.founder(), after.era, after.followed.stamp};
   AwaitedPeers word{after.name, {reign, after.generation, before.version + 1}};
+  word.witness = after.witness;
   for (const Peer& peer : after.peers) {
     word.peers.push_back({peer.name, peer.id, peer.addresses});
     if (Awaits(after, peer.name)) {
@@ -64,7 +65,9 @@ bool Reigns(const Settings& settings) {
 bool IsNewsTo(const Settings& settings, const AwaitedPeers& heard) {
   if (heard.ruled.reign.founder != settings.founder()) return false;
   if (settings.HasRenounced(heard.ruled.reign)) return false;
-  return !settings.awaited || heard.ruled.IsAfter(settings.awaited->ruled);
+  if (!settings.awaited || heard.ruled.IsAfter(settings.awaited->ruled)) return true;
+  // It had to leave the witness out until it was finalized.
+  return heard.ruled == settings.awaited->ruled && heard.witness && !settings.awaited->witness;
 }
 
 AwaitedPeers UnstoredWordOf(const Settings& primary) {
@@ -89,6 +92,7 @@ void ReviewWhoIsAwaited(const Settings& before, Settings& after) {
   if (!Reigns(after) || after.level < FormatLevel::kSafeguards) return;
   AwaitedPeers word = WordOf(before, after);
   const bool is_new = after.awaited ? after.awaited->peers != word.peers ||
+                                          Pack(after.awaited->witness) != Pack(word.witness) ||
                                           after.awaited->ruled.reign != word.ruled.reign
                                     : !word.peers.empty();
   if (is_new) after.awaited = std::move(word);

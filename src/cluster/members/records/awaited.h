@@ -10,6 +10,7 @@
 
 #include "cluster/members/records/peer.h"
 #include "cluster/members/records/reign.h"
+#include "cluster/members/records/witness_entry.h"
 
 namespace harbor {
 
@@ -49,9 +50,10 @@ struct AwaitedPeers {
   Ruling ruled;
   std::vector<Entry> peers;
   std::vector<Address> primary_addresses;  // The node that first sends it fills them in.
+  Added<WitnessEntry> witness;  // So that every site that may be promoted knows to ask it.
 
   const Entry* Find(std::string_view name, ClusterId id) const;
-  HARBOR_FIELDS(primary, ruled, peers, primary_addresses);
+  HARBOR_FIELDS(primary, ruled, peers, primary_addresses, witness);
 };
 
 // Whether replies wait for the peer of this name. Nothing else decides that.
@@ -67,7 +69,7 @@ bool IsNewsTo(const Settings& settings, const AwaitedPeers& heard);
 AwaitedPeers UnstoredWordOf(const Settings& primary);
 
 // For ChangeSettings. Ends all pauses when a reign begins or ends here, and keeps a primary's word
-// in step with its peers.
+// in step with its peers and its witness.
 void ReviewWhoIsAwaited(const Settings& before, Settings& after);
 
 }  // namespace harbor

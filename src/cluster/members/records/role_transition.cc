@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/members/records/pact_rules.h"
+
 namespace harbor {
 namespace {
 
@@ -104,6 +106,11 @@ void Apply(Settings& settings, const events::Contest& event) {
 
 void Apply(Settings& settings, const events::Close& event) {
   Require(!IsIn<Primary, Founding, Restoring>(settings), settings, "be promoted");
+  if (event.granted_pact ? Reaches(settings.ended_pact, *event.granted_pact)
+                         : settings.witness && !event.may_be_unfenced) {
+    Fail(Fault::kRefused, "the primary of {} has just changed its pact; run this again",
+         settings.name);
+  }
   if (IsIn<Standby>(settings)) Enter(settings, Promoting{});
   if (!event.keeps_cut) GiveUpCut(settings);
 }

@@ -54,6 +54,9 @@ struct Contest {
 // `promote` stops the logs. Unless it is a consistent one, it gives up an earlier run's cut.
 struct Close {
   bool keeps_cut = false;
+  // A cluster that knows of a witness needs one of these. See pact_rules.h.
+  std::optional<Ruling> granted_pact;
+  bool may_be_unfenced = false;
 };
 // `promote` has found a healthy primary after all.
 struct Reopen {};
@@ -68,7 +71,7 @@ struct Crown {
 };
 // `promote --force` stands in for the word of all peers.
 struct Insist {};
-// `switchover` stops the writes. The heir may then begin that reign.
+// `switchover` stops the writes, once any pact has ended. The heir may then begin that reign.
 struct Pause {
   std::string heir;
   Reign reign;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/members/records/pact_rules.h"
+
 namespace harbor {
 
 const Peer* Settings::FindPeer(std::string_view peer_name) const {
@@ -53,6 +55,7 @@ void ChangeSettings(Settings& settings, const std::function<void(Settings&)>& ch
   HARBOR_CHECK(settings.version >= before.version && !settings.role.Is<roles::Branch>());
   HARBOR_CHECK(settings.level >= before.level);
   if (!before.TakesEntries() && settings.TakesEntries()) ++settings.demotions;
+  ReviewPact(before, settings);
   ReviewWhoIsAwaited(before, settings);
   if (Pack(settings) != Pack(before))
     settings.version = std::max(settings.version, before.version + 1);

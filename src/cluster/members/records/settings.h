@@ -5,6 +5,7 @@
 #include "cluster/members/records/awaited.h"
 #include "cluster/members/records/branch.h"
 #include "cluster/members/records/history_policy.h"
+#include "cluster/members/records/pact.h"
 #include "cluster/members/records/peer.h"
 #include "cluster/members/records/reign_start.h"
 #include "cluster/members/records/role.h"
@@ -47,6 +48,10 @@ struct Settings {
   Added<std::vector<Reign>> renounced;
   // A few of each peer's nodes. At other addresses, those are a copy of it.
   Added<std::map<std::string, std::vector<NodeId>>> peer_nodes;
+  // See pact_rules.h for these three.
+  Added<WitnessEntry> witness;  // As an operator set it here, or as the primary's word has it.
+  Added<Pact> pact;             // Only on a primary, whose logs then serve on a lease.
+  Added<Ruling> ended_pact;     // The latest that it has agreed, as the heir, never to use.
 
   // Exactly one of these holds. Ask them, and do not compare roles.
   bool TakesWrites() const { return role.Is<roles::Primary>() || role.Is<roles::Branch>(); }
@@ -79,7 +84,8 @@ struct Settings {
     use(self.version, self.id, self.name, self.code, self.logs, self.generation, shown, self.era,
         self.peers, cut_ms, self.demotions, self.followed, self.clock_steps_ms, self.primaries,
         self.kept, self.unseen, self.losses, state, self.leader, self.history, self.branches,
-        self.level, self.awaited, self.reign_starts, self.renounced, self.peer_nodes);
+        self.level, self.awaited, self.reign_starts, self.renounced, self.peer_nodes, self.witness,
+        self.pact, self.ended_pact);
   }
 };
 

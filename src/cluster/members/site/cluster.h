@@ -5,6 +5,7 @@
 #include "cluster/members/records/callee.h"
 #include "cluster/members/records/merged_commits.h"
 #include "cluster/members/site/etcd_runs.h"
+#include "cluster/members/site/lease.h"
 #include "cluster/members/site/revision_ages.h"
 #include "cluster/members/time/clock.h"
 #include "core/erasure/stripe_keys.h"
@@ -25,6 +26,7 @@ class Cluster {
   const StripeKeys& stripe_keys() const { return stripe_keys_; }
   EtcdRuns& etcd_runs() { return etcd_runs_; }
   const RevisionAges& revision_ages() const { return revision_ages_; }
+  PactLease& lease() { return lease_; }
   // The latest word that this node has heard while the level did not let its cluster store one.
   const std::optional<AwaitedPeers>& unstored_word() const { return unstored_word_; }
   std::optional<AwaitedPeers>& unstored_word() { return unstored_word_; }
@@ -102,6 +104,7 @@ class Cluster {
   StripeKeys stripe_keys_;
   EtcdRuns etcd_runs_{meta_};
   RevisionAges revision_ages_;
+  PactLease lease_;
   std::optional<AwaitedPeers> unstored_word_;
   Signal changed_;
   std::map<NodeId, Failure> failures_;

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "cluster/members/records/awaited.h"
+
+namespace harbor {
+
+// A primary's promise to serve only on a lease from its witness or its heir. See pact_rules.h.
+struct Pact {
+  Ruling number;  // The change of settings that made it.
+  ClusterId heir{};
+  uint64_t witness_run = 0;  // Random for each process, since a witness forgets all when it ends.
+  uint32_t lease_ms = 0;     // So that a promotion by any release waits long enough.
+
+  Duration lease() const { return 1ms * lease_ms; }
+  bool operator==(const Pact&) const = default;
+  HARBOR_FIELDS(number, heir, witness_run, lease_ms);
+};
+
+}  // namespace harbor

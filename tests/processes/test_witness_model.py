@@ -1,0 +1,31 @@
+"""Spin checks that a witness fences a primary, and that each rule is needed."""
+
+import pytest
+
+from test_model import check
+
+
+@pytest.mark.parametrize("defines, broken", [
+    ("RESTARTS=0 LEASE=1 PAUSES RECOVER", "no property"),
+    ("LEASE=1", "no property"),
+    ("PACTS=1 TWO", "no property"),
+    ("PACTS=1 FROM_RECEIPT", "one_writer"),
+    ("PACTS=1 RELAY_WHOLE", "one_writer"),
+    ("PACTS=1 ANY_RUN", "one_writer"),
+    ("PACTS=1 ARM_EARLY", "one_writer"),
+    ("PACTS=1 END_GRANTED", "one_writer"),
+    ("PACTS=1 FORGET_END", "one_writer"),
+    ("PACTS=1 CACHED_ROLE", "one_writer"),
+    ("PACTS=1 WAIT_FROM_GRANT", "one_writer"),
+    ("PACTS=1 NO_SIGNATURE", "one_writer"),
+    ("PACTS=1 LEASE_AT_RESTART", "one_writer"),
+    ("PACTS=1 DROP_IS_END", "one_writer"),
+    ("PACTS=1 RECOVER END_UNBOUND", "one_writer"),
+    ("PACTS=1 PAUSES PAUSE_IN_PACT", "heir_knows"),
+    ("PACTS=1 PAUSES MAKE_UNTOLD", "heir_knows"),
+    ("PACTS=1 FROZEN_CLOCK", "one_writer"),
+    ("LEASE=1 SEE_CROWN", "never_crowned"),
+    ("PACTS=1 SEE_ALONE", "never_alone"),
+])
+def test_the_rules_hold_and_each_is_needed(defines, broken):
+    assert f"{broken} fails" in check(f"--model=witness {defines}")
