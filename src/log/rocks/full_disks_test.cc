@@ -199,6 +199,8 @@ using OpenBugOfFullDisks = FullDisks;
 TEST_F(OpenBugOfFullDisks, NothingIsFreedOnceNoMergeFits) {
   Write(50);
   loop_.Run(engine_->Reclaim());
+  // A probe may still hold replaced tables, whose room a merge could then use.
+  loop_.Run(engine_->Settle());
   const uint64_t full = store_.StoredBytes();
   store_.compactions_fit_below = full;
   Delete(EffectKind::kDeleteString);
