@@ -4,7 +4,7 @@
 
 **Change.** Half of the seeds now leave the rule on. The draw has a generator of its own, so it changes nothing else that a seed draws. The second story of one seed in nine is about streams, and keeps `lands_alone`.
 
-**Result.** Of seeds 1 to 1,000, only 29 failed. The rule matters only where a `3x` site takes writes, which is about a third of the seeds.
+**Result.** Of seeds 1 to 1,000, only 29 failed. With its story mended as below, it passed, and so did 1,001 to 2,500. The rule matters only where a `3x` site takes writes, which is about a third of the seeds.
 
 ## Seed 29
 
