@@ -20,7 +20,8 @@ UNIT_TESTS = $(shell ctest --test-dir $(BUILD) --show-only --label-regex unit | 
 SANITIZED := base runtime erasure blocks stream state format commit execute sandbox resp
 
 .PHONY: all check test sanitize demo lint format snapshot fuzz deb bundle clean
-.PHONY: test-units test-simulated test-processes programs process-programs compile-commands lint-text
+.PHONY: test-units test-simulated test-processes programs process-programs compile-commands
+.PHONY: lint-format lint-python lint-tidy
 .PHONY: build-packages test-packages lint-packages
 # Two runs of ninja in one folder would spoil each other's records.
 .NOTPARALLEL:
@@ -38,7 +39,7 @@ compile-commands: $(BUILD)/build.ninja
 	ninja -C $(BUILD) build.ninja
 
 # For daily work: the unit tests, 100 seeds, one disaster with real processes, the docs, and lint.
-check: compile-commands lint-text process-programs
+check: lint-format lint-python process-programs
 	ninja -C $(BUILD) harbor_sim $(UNIT_TESTS)
 	$(CTEST) --label-regex unit
 	$(BUILD)/harbor_sim --count 100 --jobs $(CORES)
@@ -69,13 +70,17 @@ sanitize: | test-packages
 demo: all
 	$(PYTHON) tools/demo.py $(BUILD)/harbor
 
-lint: lint-text compile-commands
-	tools/tidy.py --build $(BUILD) --jobs $(CORES)
+lint: lint-format lint-python lint-tidy
 
-lint-text: | lint-packages
+lint-format: | lint-packages
 	@clang-format-19 --dry-run --Werror $(CXX_FILES)
+
+lint-python: | lint-packages
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy .
+
+lint-tidy: compile-commands | lint-packages
+	tools/tidy.py --build $(BUILD) --jobs $(CORES)
 
 format: | lint-packages
 	@clang-format-19 -i $(CXX_FILES)
