@@ -310,8 +310,8 @@ void User::Inspect(uint32_t log) {
 }
 
 bool User::ReadEntries(Site& site, uint32_t log, Position from) {
-  const Answer answer =
-      Ask(site, log, {{"HARBOR.LOG", std::to_string(log), std::to_string(from), "8", "AFTER", "0"}});
+  const Answer answer = Ask(
+      site, log, {{"HARBOR.LOG", std::to_string(log), std::to_string(from), "8", "AFTER", "0"}});
   if (!answer.done()) return problem_.find("is trimmed") == std::string::npos;
   int64_t time_ms = 0;
   for (const Reply& entry : answer.last().At(1).items) {

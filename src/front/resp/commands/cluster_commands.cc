@@ -135,11 +135,11 @@ void RenderInfo(const SlotMap& map, Teller teller, Reply& reply) {
       failed_slots += shard.member->up ? 0 : range.last - range.first + 1;
     }
   }
-  reply.Verbatim(
-      fmt::format("cluster_state:ok\r\ncluster_slots_assigned:{}\r\ncluster_slots_ok:{}\r\n"
-                  "cluster_slots_pfail:0\r\ncluster_slots_fail:{}\r\ncluster_known_nodes:{}\r\n"
-                  "cluster_size:{}\r\ncluster_current_epoch:0\r\ncluster_my_epoch:{}\r\n",
-                  kSlots, kSlots - failed_slots, failed_slots, shards.size(), owners, EpochOf(map, teller)));
+  reply.Verbatim(fmt::format(
+      "cluster_state:ok\r\ncluster_slots_assigned:{}\r\ncluster_slots_ok:{}\r\n"
+      "cluster_slots_pfail:0\r\ncluster_slots_fail:{}\r\ncluster_known_nodes:{}\r\n"
+      "cluster_size:{}\r\ncluster_current_epoch:0\r\ncluster_my_epoch:{}\r\n",
+      kSlots, kSlots - failed_slots, failed_slots, shards.size(), owners, EpochOf(map, teller)));
 }
 
 // After a handoff every client asks at once, so each reply is built once per change.
