@@ -25,9 +25,19 @@ A node's scan covers every log for which a slot map of the last hour may have na
 ## What the study had not seen
 
 - **Glide does not scan a fixed list of nodes.** When it finishes a node, it marks the slots that the node has *then* as done, unless `cluster_my_epoch` has changed. Ours was always 0, and 0.4.1 was safe only because a cursor failed when the node's slots changed.
-  The epoch is now a hash of the node's slots. It comes from the node's own view, so a node that has yet to hear of a log can still mislead Glide. The former owner tells it directly, so that takes a few milliseconds unless it is cut off.
+  With that 0, its scan ended cleanly and lacked a log's keys, as a test showed. The epoch is now a hash of the node's slots. It comes from the node's own view, so a node that has yet to hear of a log can still mislead Glide. The former owner tells it directly, so that takes a few milliseconds unless it is cut off.
 - **0.4.1 takes an unknown method for a node with no scans to report.** So a retired method fails with another fault than an unknown one. 0.4.1 takes that for silence, and fails its own scans for an hour after a move.
   `kRetiredMethods` declares them. The snapshot lets a declared method go, with the types that only it used. Stubs would have kept six records only to ignore them.
+
+## What we ran
+
+Two sites of five nodes and seven logs were upgraded node by node from the real 0.4.1, and finalized. They then went through six restarts, six drains and three switchovers.
+Meanwhile 24 slow scanners used redis-py, ioredis, node-redis, Glide, or a new connection for each page. In one run, no scan missed a key.
+
+| The scan began | Whole | Errors |
+| --- | --- | --- |
+| During the upgrade | 79 | 649, mostly the two releases' refusals |
+| After finalizing | 165, all with repeats | 22. The 19 whose text we kept met a dead node or a deposed site. |
 
 ## What is given up
 

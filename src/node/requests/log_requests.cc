@@ -136,6 +136,9 @@ Task<Empty> OnForgetWatermark(LogHost& host, ForgetWatermark request) {
 
 Task<Empty> OnLossNotice(LogHost& host, LossNotice notice) {
   CheckRoute(host, notice.route);
+  for (const Peer& peer : host.view().settings.peers) {
+    if (peer.id == notice.route.from) notice.route.RequireFrom(peer.name);
+  }
   host.Get(notice.route.log).mirror.NoteLossAt(notice.route.from);
   co_return {};
 }

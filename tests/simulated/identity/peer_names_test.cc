@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "log/state/rows.h"
+#include "mirror/loss/loss_notice.h"
 #include "mirror/loss/recollection.h"
 #include "testkit/fakes/test_errors.h"
 #include "testkit/simulator/scenario.h"
@@ -64,6 +65,8 @@ TEST_F(PeerNames, NoPeerGivesAnothersNameAsItsOwn) {
   EXPECT_TRUE(IsRefused(source, Whereabouts{{"dr"}}));
   EXPECT_TRUE(IsRefused(source, Recall{back, "dr"}));
   EXPECT_TRUE(IsRefused(source, OfferEvidence{back, "dr"}));
+  EXPECT_TRUE(IsRefused(source, LossNotice{back}));
+  EXPECT_TRUE(Send("dr", source, LossNotice{back}).ok());
 }
 
 }  // namespace
