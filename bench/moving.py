@@ -63,7 +63,8 @@ def main() -> None:
 
         log = folder / "import.log"
         importer = pair.harbor.launch(log, "import", "-c", pair.cluster("primary").file,
-                                      "--from", f"redis://127.0.0.1:{ports[0]}", "--follow")
+                                      "--from", f"redis://127.0.0.1:{ports[0]}", "--follow",
+                                      "--no-sentinel", "--will-stop-source")
         stack.callback(importer.kill)
         wait_for(lambda: importer.poll() or "Following" in log.read_text(), "the copy")
         start(stack, "redis-benchmark", "-p", ports[0], "-t", "set", "-r", 100_000, "-c", 3,

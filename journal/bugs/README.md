@@ -38,7 +38,6 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [`recover` waits for a node that was off while the others restarted (open)](roll-call-is-not-renewed-below-full-width.md)
 - [A second reseed is refused after it has stopped the mirror (open)](second-reseed-is-refused-too-late.md)
 - [A rebuild misses that a holder has changed its domain (open)](rebuild-misses-a-change-of-domain.md)
-- [A receiver that rejoined could not go on with its backup](rejoined-receiver-ends-its-backup.md)
 - [A promoted peer forgot that the two sites' dates had differed](promoted-peer-forgets-that-the-dates-differed.md)
 - [After a restore of etcd, a former owner could move its rival's pointer](former-owner-moves-its-twins-pointer.md)
 
@@ -680,6 +679,8 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [Abandoned reads stopped all reads of a log](abandoned-reads-stop-all-reads.md)
 - [A backup followed the fork that `accept-loss` had given up](backup-follows-the-fork-of-an-accepted-loss.md)
 - [A date at the start of a chain was lost when the chain grew](backup-loses-its-first-date.md)
+- [A bucket that locks its objects took no backup](locked-bucket-takes-no-backup.md)
+- [A passing error of S3 ended a backup or a restore](passing-s3-error-ends-a-backup.md)
 - [Writes got `OOM` for ten minutes if a node died beside a full disk](dead-node-beside-a-full-disk-stops-writes.md)
 - [Deleted members did not count against a turn](deleted-members-are-not-counted.md)
 - [A deposed primary was promoted without `--force`](deposed-primary-needs-no-force.md)

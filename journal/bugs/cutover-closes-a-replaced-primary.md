@@ -21,8 +21,11 @@ A server that has restarted since, and that no Sentinel or replica reaches, is i
 A server that had kept one of its replicas still passed, since an application that uses Pub/Sub leaves the same statistics as a Sentinel. Two more signs tell them apart. A failover takes a replica away, so the server has had more of them than it has. And a Sentinel leaves its traces on the replicas too.
 So a server that has lost a replica now blocks the cutover if another has those traces or cannot be asked.
 
-It still passes if its replicas all started after the cut, and `test_a_replaced_primary_that_has_a_new_replica_is_not_closed` is expected to fail. We tried to refuse any such server with no subscriber. A tester showed that this refuses an ordinary primary whose application was stopped for the move.
+In 0.4.1 it still passed if its replicas had all started after the cut. We tried to refuse any such server with no subscriber. A tester showed that this refuses an ordinary primary whose application was stopped for the move.
+No sign at the source can settle it, so 0.5.0 asks. Unless a Sentinel has been heard, a cutover from a single primary needs `--no-sentinel`. We did not reuse `--is-primary`, which also overrules the signs above, and would have become a habit.
 
-**Test** `test_a_replaced_primary_that_kept_a_replica_is_not_closed`, which failed before, `test_an_application_that_uses_pubsub_is_taken_for_no_sentinel`, `test_a_replica_that_vanishes_with_its_sentinel_holds_a_cutover_up`, `test_a_replaced_primary_is_not_closed_though_no_sentinel_is_asked`, `test_a_sentinel_that_is_not_heard_gives_no_consent`, `test_a_cutover_after_failovers_on_both_sides_is_exact` and `test_a_primary_whose_replica_has_taken_over_is_not_closed`.
+A server with no file of settings reopened when it restarted, and the cutover only said so afterwards. Now each server is asked to save its present settings beforehand, which also finds a file that cannot be written. If one cannot, the cutover needs `--will-stop-source`.
+
+**Test** `test_a_replaced_primary_that_has_a_new_replica_is_not_closed`, `test_a_source_that_a_restart_would_reopen_is_closed_only_on_the_operators_word`, `test_a_replaced_primary_that_kept_a_replica_is_not_closed`, which failed before, `test_an_application_that_uses_pubsub_is_taken_for_no_sentinel`, `test_a_replica_that_vanishes_with_its_sentinel_holds_a_cutover_up`, `test_a_replaced_primary_is_not_closed_though_no_sentinel_is_asked`, `test_a_sentinel_that_is_not_heard_gives_no_consent`, `test_a_cutover_after_failovers_on_both_sides_is_exact` and `test_a_primary_whose_replica_has_taken_over_is_not_closed`.
 
 **Cost** Up to three seconds at the start under Sentinel, and for a replica that is out of reach. A shard that its cluster suspects causes a new scan. A source whose Sentinels and replicas were retired in the last hour needs `--is-primary`.

@@ -20,4 +20,5 @@ A later tester loaded two files in turn into one server. The second took the fir
 
 **Cost** Notes grow with every key that the import has met, and each new scan looks at the deleted ones again. Each batch of new keys costs a sync. A second source that shares a key with the first needs its own `--notes`.
 
-**Left** An import that is given a new folder cannot tell its earlier keys from the cluster's own, and leaves deleted ones behind. `test_an_import_with_new_notes_leaves_no_deleted_key_behind` is expected to fail.
+**In 0.5.0** Naming a new folder skipped these checks, and the run left deleted keys behind. But a new folder is also what an operator gives by mistake, or on another machine. The checks now yield only to `--new-notes`.
+`test_an_import_with_new_notes_leaves_no_deleted_key_behind` was expected to fail before.

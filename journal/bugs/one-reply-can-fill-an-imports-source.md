@@ -9,7 +9,8 @@
 **Fix** A large stream's consumers are counted first, and it is named if their list cannot fit. Where `list-compress-depth` is set, a list is reckoned at the most that it could unpack to. A source that forbids `CONFIG GET` does not show that setting.
 
 A run of elements of several MiB after small ones still filled it. A page that might not fit is now read by `EVAL_RO`, which sends only its size if it is too large. It is then read in smaller pages, and an element that cannot fit is named.
-A source that forbids scripts gets pages that fit even if every element has 16 MiB. There, one element that is larger than the free memory still causes evictions, since no other command tells its size.
+In 0.4.1, a source that forbade scripts got pages that fit even if every element had 16 MiB. One element that was larger than the free memory still caused evictions, since no other command tells its size.
+So 0.5.0 names such a key and does not read it, unless evictions are allowed or a gibibyte is free. Refusing the whole source, as a model had proposed, would also have refused one with only strings and small collections.
 
 **Test** `test_a_run_of_very_large_elements_causes_no_eviction`, `test_an_element_that_cannot_fit_is_named`, `test_a_group_with_very_many_consumers_fits_the_sources_memory`, `test_elements_that_grow_unforeseen_cause_no_eviction`.
 

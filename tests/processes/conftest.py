@@ -6,6 +6,7 @@ from harness import HARBOR, Pair, PortRange, Site, harbor
 from harness.imports import SMALL_SITE, Target
 from harness.schedule import (pytest_collection_modifyitems, pytest_runtest_logreport,  # noqa: F401
                               pytest_terminal_summary)
+from harness.s3_server import S3Server
 from harness.sources import Servers
 
 
@@ -97,3 +98,13 @@ def target(init_site):
     if made.running:
         made.running.kill()
         made.running.wait()
+
+
+@pytest.fixture(scope="module")
+def s3(tmp_path_factory):
+    server = S3Server(tmp_path_factory.mktemp("s3"))
+    try:
+        server.make_bucket()
+        yield server
+    finally:
+        server.close()

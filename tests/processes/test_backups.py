@@ -11,7 +11,7 @@ import pytest
 
 from harness import ReplyError, Writer, harbor, harbor_json, wait_until
 from harness.manual import commands_of
-from harness.s3_server import SECRET_KEY, S3Server
+from harness.s3_server import SECRET_KEY
 from harness.waiting import mark
 from testkit.launcher.stages import scrape
 
@@ -19,16 +19,6 @@ TRIMMING = {"log.retention": "0"}
 READS = [("GET", "text"), ("GET", "large"), ("GET", "balance"), ("HGETALL", "hash"),
          ("LRANGE", "list", 0, -1), ("SMEMBERS", "set"), ("ZRANGE", "zset", 0, -1, "WITHSCORES"),
          ("XRANGE", "stream", "-", "+"), ("XPENDING", "stream", "g")]
-
-
-@pytest.fixture(scope="module")
-def s3(tmp_path_factory):
-    server = S3Server(tmp_path_factory.mktemp("s3"))
-    try:
-        server.make_bucket()
-        yield server
-    finally:
-        server.close()
 
 
 @pytest.fixture

@@ -6,7 +6,7 @@ import signal
 import pytest
 
 from harness import ClusterClient, Connection, wait_until
-from harness.imports import CLOSING, CUTOVER, NEW_SCAN, follow, is_closed
+from harness.imports import CLOSING, CUTOVER, NEW_SCAN, OPERATORS_WORD, follow, is_closed
 from harness.sources import Relay, Tripwire, call, fill, info
 
 OVERFLOW = ["OVERFLOW", "FAIL", "INCRBY", "u8", "#9", -1]
@@ -162,7 +162,8 @@ def test_no_cutover_goes_into_a_former_primary(start_pair, servers):
     pair, source = start_pair(primary=3, dr=14, logs=1, link_rtt_ms=2), servers.start("redis")
     call(source, "SET", "payment", 1)
     with Tripwire(source, CLOSING, lambda: pair.run("primary", "switchover", "--to=dr")) as relay:
-        done = pair.run("primary", "import", f"--from=redis://{relay.address}", *CUTOVER, expect=1)
+        done = pair.run("primary", "import", f"--from=redis://{relay.address}", *CUTOVER,
+                        *OPERATORS_WORD, expect=1)
     assert "is no longer the primary" in done.stderr
     assert not is_closed(source)
 

@@ -14,6 +14,7 @@ import pytest
 
 from harness import ClusterClient, ReplyError, harbor, wait_until
 from harness.failovers import Sharded, Watched
+from harness.imports import OPERATORS_WORD
 from harness.sources import assert_same, call, contents_of, contents_of_harbor
 
 
@@ -33,7 +34,7 @@ class Story:
         self.rng = random.Random(seed)
         self.site, self.standby = "primary", "dr"
         self.log = pair.dir / "import.log"
-        self.options = ["--follow", "--pause", "60s"]
+        self.options = ["--follow", "--pause", "60s", *OPERATORS_WORD]
         self.running = None
         self.marks = 0
 

@@ -146,17 +146,18 @@ def test_an_unfinished_import_does_not_go_on_without_its_notes(target, servers, 
     target.run(source)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="only the lost notes tell its keys from the cluster's own")
 def test_an_import_with_new_notes_leaves_no_deleted_key_behind(target, servers, tmp_path):
     source = servers.start("redis")
     call(source, "MSET", *VOUCHERS)
     abandon_import(target, source)
     call(source, "DEL", "spent")
     shutil.rmtree(target.site.dir / "target-imports")
-    target.run(source, "--notes", tmp_path / "new")
-    if target.client.call("EXISTS", "spent"):
-        pytest.fail("the deleted key is still there")
+    target.client.call("SET", "own", 1)
+    assert "did not finish" in target.run(source, "--notes", tmp_path / "new", expect=1)
+    target.client.pipeline([("DEL", key) for key in VOUCHERS[::2]])
+    target.run(source, "--notes", tmp_path / "new", "--new-notes")
+    target.client.call("DEL", "own")
+    target.assert_same_as(source)
 
 
 @pytest.mark.parametrize("first", [Target.run, abandon_import])
@@ -169,5 +170,5 @@ def test_a_second_source_at_one_address_is_not_taken_for_the_first(target, serve
     call(source, "FLUSHALL")
     call(source, "SET", "order", 1)
     assert "another server at this address" in target.run(source, "--replace", expect=1)
-    target.run(source, "--replace", "--notes", tmp_path / "orders")
+    target.run(source, "--replace", "--notes", tmp_path / "orders", "--new-notes")
     assert target.client.call("GET", "user") == b"1"

@@ -187,21 +187,20 @@ def test_a_run_of_very_large_elements_causes_no_eviction(target, servers, add, h
     if not has_scripts:
         call(source, "ACL", "SETUSER", "default", "-@scripting")
     leave_free(source, 8 * MIB)
-    target.run(source)
+    if not has_scripts:
+        assert "refuses to measure them" in target.run(source, expect=1)
+    target.run(source, *([] if has_scripts else ["--allow-evictions"]))
     assert info(source, "evicted_keys") == "0"
 
 
-@pytest.mark.parametrize("scripts", ["+@scripting", pytest.param(
-    "-@scripting", marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                                           reason="only a script tells its size"))])
+@pytest.mark.parametrize("scripts", ["+@scripting", "-@scripting"])
 def test_an_element_that_cannot_fit_is_named(target, servers, scripts):
     source = servers.start("redis", "--maxmemory-policy", "allkeys-lru")
     call(source, "HSET", "k", "f", "x" * 12 * MIB)
     call(source, "ACL", "SETUSER", "default", scripts)
     leave_free(source, 4 * MIB)
     output = target.run(source, expect=1)
-    if info(source, "evicted_keys") != "0":
-        pytest.fail("the import made its source evict")
+    assert info(source, "evicted_keys") == "0"
     assert "too little free memory" in output
 
 

@@ -123,15 +123,29 @@ def test_a_closed_source_can_still_load_its_transactions(target, servers, tmp_pa
     assert call(source, "DBSIZE") == 2
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="a server with no file keeps no setting")
-def test_a_source_with_no_file_stays_closed_after_a_restart(target, servers):
-    source = servers.start("redis")
+@pytest.mark.parametrize("lacking", ["primary", "replica"])
+def test_a_source_that_a_restart_would_reopen_is_closed_only_on_the_operators_word(target, servers,
+                                                                                   lacking):
+    source = servers.start("redis") if lacking == "primary" else servers.start_from_file([])
+    if lacking == "replica":
+        make_replica(servers.start("redis"), of=source)
+    target.word = ["--no-sentinel"]
+    assert "add --will-stop-source" in target.run(source, *CUTOVER, expect=1)
+    follow(target, source)
+    assert "add --will-stop-source" in target.end(signal.SIGUSR1, expect=1)
+    assert not is_closed(source)
+    target.run(source, *CUTOVER, "--will-stop-source")
+    assert is_closed(source)
+
+
+def test_a_source_with_files_and_a_sentinel_needs_no_word(target, servers):
+    source, replica = (servers.start_from_file(["repl-diskless-sync-delay 0"]) for _ in range(2))
+    make_replica(replica, of=source)
+    servers.start_sentinel(source)
+    wait_until(lambda: b"cmdstat_publish" in call(source, "INFO", "commandstats"))
+    target.word = []
     target.run(source, *CUTOVER)
     assert is_closed(source)
-    servers.restart(source)
-    if not is_closed(source):
-        pytest.fail("the restart reopened the source")
 
 
 @pytest.mark.parametrize("hindrance", ["no PUBSUB", "locked, and a replica left", "cut off"])
@@ -188,8 +202,6 @@ def test_a_replaced_primary_that_kept_a_replica_is_not_closed(target, servers):
     assert not is_closed(source.leader)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="it looks like any primary whose clients use Pub/Sub")
 def test_a_replaced_primary_that_has_a_new_replica_is_not_closed(target, servers):
     source = Watched(servers)
     source.prepare()
@@ -197,9 +209,9 @@ def test_a_replaced_primary_that_has_a_new_replica_is_not_closed(target, servers
     source.promote()
     servers.kill(source.sentinel)
     make_replica(servers.start("redis"), of=source.leader)
-    if "Cut over in" in target.run(source.leader, *CUTOVER, expect=None):
-        pytest.fail("the replaced primary was cut over")
-    target.run(source.leader, *CUTOVER, expect=1)
+    target.word = ["--will-stop-source"]
+    assert "no Sentinel speaks for" in target.run(source.leader, *CUTOVER, expect=1)
+    assert not is_closed(source.leader)
 
 
 def test_an_application_that_uses_pubsub_is_taken_for_no_sentinel(target, servers):

@@ -71,18 +71,41 @@ def test_an_export_from_before_its_promotion_names_the_filter(sites, tmp_path):
     assert "filtered copy" in audit.run("export", "--rdb", tmp_path / "a.rdb", "--at", then).stdout
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="only the receiver knows that it has given its reign up")
-def test_a_receivers_backup_goes_on_at_the_primary_after_a_drill(sites, tmp_path):
+def restored_value(init_site, backup):
+    new = init_site("new", "--role", "standby", "--code", "3x", "--nodes", 3, "--logs", 1)
+    new.start_all().run("backup", "restore", "--from", backup)
+    return new.client().call("GET", "pay:1")
+
+
+@pytest.mark.parametrize("first", ["east", "audit"])
+def test_a_receivers_backup_gets_no_drill_and_goes_on_at_the_primary(sites, init_site, tmp_path,
+                                                                     first):
     east, audit = sites
+    run = ("backup", "run", "--to", tmp_path / "backup")
     trust(east, audit, "--receive-only")
     east.run("peer", "add", "audit")
+    east.wait_mirrored("audit")
+    (east if first == "east" else audit).run(*run)
     promote_and_meet(east, audit)
-    audit.run("backup", "run", "--to", tmp_path / "backup")
-    audit.run("rejoin", "--from", "east", "--export", audit.dir / "drill.jsonl")
-    done = east.run("backup", "run", "--to", tmp_path / "backup", expect=None)
-    if "from after a promotion that this copy lacks" in done.stderr:
-        pytest.fail(done.stderr)
+    audit.client().call("SET", "pay:1", "drill")
+    for options in ([], ["--new-base-after", 0]):
+        assert "If this is a drill" in audit.run(*run, *options, expect=1).stderr
+    east.client().call("SET", "pay:1", "20")
+    east.run(*run)
+    assert restored_value(init_site, tmp_path / "backup") == b"20"
+
+
+def test_a_receiver_that_is_promoted_for_good_goes_on_with_its_backup(sites, init_site, tmp_path):
+    east, audit = sites
+    run = ("backup", "run", "--to", tmp_path / "backup")
+    east.run("peer", "add", "audit", "--prefix", "pay:")
+    east.wait_mirrored("audit")
+    audit.run(*run)
+    promote_and_meet(east, audit)
+    audit.run(*run, "--no-drill")
+    audit.client().call("SET", "pay:1", "for good")
+    audit.run(*run)
+    assert restored_value(init_site, tmp_path / "backup") == b"for good"
 
 
 def test_a_receivers_backup_goes_on_after_its_rejoin(sites, init_site, tmp_path):
@@ -95,9 +118,7 @@ def test_a_receivers_backup_goes_on_after_its_rejoin(sites, init_site, tmp_path)
     east.client().call("SET", "pay:1", "20")
     east.wait_mirrored("audit")
     audit.run("backup", "run", "--to", tmp_path / "backup")
-    new = init_site("new", "--role", "standby", "--code", "3x", "--nodes", 3, "--logs", 1)
-    new.start_all().run("backup", "restore", "--from", tmp_path / "backup")
-    assert new.client().call("GET", "pay:1") == b"20"
+    assert restored_value(init_site, tmp_path / "backup") == b"20"
 
 
 @pytest.mark.parametrize("verb", ["rejoin", "peer add"])

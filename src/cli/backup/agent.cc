@@ -29,11 +29,13 @@ class Agent {
         new_base_after_(options.new_base_after),
         progress_(progress),
         writer_(store, {site.name(), site.settings().founder(), site.settings().logs}, logs_),
-        copier_(site, writer_, hold, options.bytes_per_second, progress) {}
+        drills_(site, writer_, options.is_no_drill),
+        copier_(site, writer_, drills_, hold, options.bytes_per_second, progress) {}
 
   Task<> Open() {
     co_await writer_.SaveAndLook();
     co_await EndRenouncedChains();
+    co_await drills_.LearnRights();
   }
   Task<> RunOnce() { return FirstOf(CopyAll(), KeepSaving()); }
   Task<> Follow() { return FirstOf(KeepCopyingBases(), KeepCopyingEntries(), KeepSaving()); }
@@ -205,6 +207,8 @@ class Agent {
         co_await writer_.EndBrokenChains();
         co_await writer_.SaveAndLook();
         look_at = Now() + 20 * (Now() - began);  // A large backup takes long to list.
+        if (Result<> read = co_await Try(site_.Refresh()); read.ok())
+          co_await drills_.LearnRights();
       }
       co_await EndRenouncedChains();
       if (!NeedingBases().empty()) {
@@ -231,6 +235,7 @@ class Agent {
   std::optional<Duration> new_base_after_;
   Transfer& progress_;
   RoundWriter writer_;
+  DrillGuard drills_;
   ChainCopier copier_;
   Instant saved_at_ = Now();
 };

@@ -16,6 +16,7 @@ struct BackupOptions {
   // A log gets a new base once its chain spans this.
   std::optional<Duration> new_base_after;
   uint64_t bytes_per_second = 0;  // 0 is no limit.
+  bool is_no_drill = false;       // See DrillGuard.
 };
 
 // Stores a base of each log that needs one, and all entries that the site had at the call. Yields

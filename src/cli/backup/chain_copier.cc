@@ -133,9 +133,11 @@ Task<> ChainCopier::CopyBase(LogId log) {
     if (!begins && !read.ok() && co_await EndIfGivenUp(log, chain)) co_return;
     if (!begins && read.Is(Fault::kNotFound)) co_return End(log, chain, read.error());
     SeedRows& piece = read->piece;
-    if (begins && piece.history.TimesAt(piece.start.position).founder != writer_.source().founder) {
+    const Term term = piece.history.TimesAt(piece.start.position);
+    if (begins && term.founder != writer_.source().founder) {
       Fail(Fault::kRefused, "log {} holds other data than the backup", Raw(log));
     }
+    if (begins) co_await drills_.RequireNoDrill(term);
     BasePart rows{piece.row_format, piece.from_row, piece.next_row, std::move(piece.rows),
                   piece.tally};
     const NewPart part = co_await Prepare(std::move(rows), {});
@@ -144,14 +146,11 @@ Task<> ChainCopier::CopyBase(LogId log) {
         co_await writer_.Save();
       }
       chain.began = writer_.round();
-      chain.reign = ReignOf(piece.history.TimesAt(piece.start.position));
+      chain.reign = ReignOf(term);
       chain.end = {piece.start.position, piece.follows_term};
-      chain.end_date_ms = piece.history.TimesAt(chain.end.position).DateOf(piece.start.time_ms);
-      if (piece.level >= FormatLevel::kSafeguards) {
-        const Term& term = piece.history.TimesAt(piece.start.position);
-        chain.dating =
-            ChainDating{piece.start.time_ms, {}, WritingTime::Of(term, piece.start.time_ms)};
-      }
+      chain.end_date_ms = term.DateOf(piece.start.time_ms);
+      chain.dating =
+          ChainDating{piece.start.time_ms, {}, WritingTime::Of(term, piece.start.time_ms)};
     } else if (!IsAsItWas(log, chain)) {
       continue;
     }
@@ -178,13 +177,7 @@ Task<> ChainCopier::Grow(LogId log, RoundId began) {
     }
     const WallMs first_ms = read->chunks.front().first_time_ms;
     const Applied last{read->chunks.back().last, read->chunks.back().last_time_ms};
-    // First, so that a kill leaves no promotion in doubt.
-    if (ReignOf(read->term) != chain.reign) {
-      Chain promoted = chain;
-      promoted.Reach(read->term, last);
-      auto copy = co_await Read(DescribeLog{log});
-      co_await Judge(log, std::move(promoted), *copy);
-    }
+    if (ReignOf(read->term) != chain.reign) co_await drills_.RequireNoDrill(read->term);
     const NewPart part = co_await Prepare(std::move(read->chunks), last);
     if (!IsAsItWas(log, chain)) continue;
     if (&chains.at(began) == Newest(log))
@@ -259,7 +252,8 @@ Task<bool> ChainCopier::Judge(LogId log, Chain chain, const LogDescription& copy
 // Nodes of 0.4.0 let a chain go on from a filtered copy that has been promoted.
 Task<> ChainCopier::EndWidened(LogId log) {
   const auto& chains = writer_.chains().at(log);
-  if (chains.empty() || checked_[log] == Foremost(chains)->reign) co_return;
+  const auto is_dated = [](const auto& named) { return named.second.dating.has_value(); };
+  if (std::ranges::all_of(chains, is_dated) || checked_[log] == Foremost(chains)->reign) co_return;
   const auto before = chains;
   auto copy = co_await Read(DescribeLog{log});
   for (const auto& [began, chain] : before) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cli/backup/round_writer.h"
+#include "cli/backup/drills.h"
 #include "cli/backup/settling.h"
 #include "cli/backup/transfer.h"
 #include "cli/operate/site.h"
@@ -13,9 +13,14 @@ namespace harbor {
 class ChainCopier {
  public:
   // A rate of 0 is no limit.
-  ChainCopier(Site& site, RoundWriter& writer, uint64_t hold, uint64_t bytes_per_second,
-              Transfer& progress)
-      : site_(site), writer_(writer), hold_(hold), rate_(bytes_per_second), progress_(progress) {}
+  ChainCopier(Site& site, RoundWriter& writer, DrillGuard& drills, uint64_t hold,
+              uint64_t bytes_per_second, Transfer& progress)
+      : site_(site),
+        writer_(writer),
+        drills_(drills),
+        hold_(hold),
+        rate_(bytes_per_second),
+        progress_(progress) {}
 
   Settling& settling() { return settling_; }
   // The log's newest chain that has not ended, or null.
@@ -51,6 +56,7 @@ class ChainCopier {
 
   Site& site_;
   RoundWriter& writer_;
+  DrillGuard& drills_;
   const uint64_t hold_;
   const uint64_t rate_;
   Transfer& progress_;

@@ -232,6 +232,7 @@ Task<BackupContents> ReadContents(ObjectStore& store) {
   BackupContents contents{.widenings = std::move(index.widenings),
                           .checked = std::move(index.checked),
                           .whole = std::move(index.whole),
+                          .rights = std::move(index.rights),
                           .broken = std::move(index.broken),
                           .renounced = std::move(index.renounced)};
   for (const RoundId& round : std::views::keys(index.sealed)) {

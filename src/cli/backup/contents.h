@@ -14,6 +14,7 @@ struct BackupContents {
   Widenings widenings;
   CheckedReigns checked;
   WholeCopies whole;
+  Rights rights;
   std::set<ChainId> broken;      // As in the index.
   std::set<uint64_t> renounced;  // Likewise.
   bool has_one_witness = true;   // The chains are as one agent of all logs saw them.

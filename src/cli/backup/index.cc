@@ -20,11 +20,17 @@ Task<BackupIndex> ReadIndex(ObjectStore& store) {
   static const std::regex kWhole(
       R"([^.]+\.(\d{1,5})\.([0-9a-f]{16})\.(\d{1,19})\.[0-9a-f]{16}\.whole)");
   static const std::regex kRenounced(R"(\w+/reign\.([0-9a-f]{16})\.[0-9a-f]{16}\.renounced)");
+  static const std::regex kRight(
+      R"(\w+/cluster\.([0-9a-f]{16})\.(\d{1,9})\.[0-9a-f]{16}\.(leads|receives))");
   BackupIndex index;
   for (const auto& [name, size] : co_await store.List(kIndexFolder)) {
     if (index.id.empty() && std::regex_match(name, kId)) index.id = name;
     if (std::smatch part; std::regex_match(name, part, kRenounced)) {
       index.renounced.insert(std::stoull(part[1], nullptr, 16));
+    }
+    if (std::smatch part; std::regex_match(name, part, kRight)) {
+      index.rights[std::stoull(part[1], nullptr, 16)].TakeIfLater(
+          {std::stoull(part[2]), part[3] == "leads"});
     }
     const std::optional<RoundId> round = RoundOf(name);
     if (!round) continue;
@@ -104,6 +110,12 @@ Task<> StoreWholeCopy(ObjectStore& store, ChainId chain, uint64_t cluster_sum, P
   const auto& [log, began] = chain;
   return store.Put(fmt::format("{}/{}.{}.{:016x}.{}.{:016x}.whole", kIndexFolder, RoundText(began),
                                Raw(log), cluster_sum, from, Random()),
+                   "");
+}
+
+Task<> StoreRight(ObjectStore& store, uint64_t cluster_sum, Right right) {
+  return store.Put(fmt::format("{}/cluster.{:016x}.{}.{:016x}.{}", kIndexFolder, cluster_sum,
+                               right.version, Random(), right.may_lead ? "leads" : "receives"),
                    "");
 }
 

@@ -29,6 +29,18 @@ using WholeCopies = std::map<ChainId, std::map<uint64_t, Position>>;
 // Stands for a cluster's name in an object's.
 uint64_t ClusterSum(const std::string& name);
 
+// Whether a cluster may lead, as in cli/backup/drills.h.
+struct Right {
+  uint64_t version = 0;  // Each change has the next.
+  bool may_lead = false;
+
+  // Of two with one version, a refusal is the safe one.
+  void TakeIfLater(const Right& other) {
+    if (other.version > version || (other.version == version && !other.may_lead)) *this = other;
+  }
+};
+using Rights = std::map<uint64_t, Right>;  // By ClusterSum.
+
 // What a listing of a round must show.
 struct RoundSum {
   uint64_t bytes = 0;  // Of its manifest and its packs. With 0, only the manifest tells.
@@ -43,6 +55,7 @@ struct BackupIndex {
   Widenings widenings;
   CheckedReigns checked;
   WholeCopies whole;
+  Rights rights;
   std::set<ChainId> broken;      // An agent has found that the store lost something of these.
   std::set<uint64_t> renounced;  // The stamps of reigns that their cluster has given up.
 };
@@ -56,6 +69,7 @@ Task<> StoreBreak(ObjectStore& store, ChainId chain);
 Task<> StoreWidening(ObjectStore& store, ChainId chain, Position at);
 Task<> StoreCheck(ObjectStore& store, ChainId chain, uint64_t stamp);
 Task<> StoreWholeCopy(ObjectStore& store, ChainId chain, uint64_t cluster_sum, Position from);
+Task<> StoreRight(ObjectStore& store, uint64_t cluster_sum, Right right);
 
 // Names the backup's hold on a cluster. Gives the backup an id, if it has none.
 Task<uint64_t> HoldOf(ObjectStore& store);

@@ -64,15 +64,17 @@ std::optional<Trail::Doubt> FirstDoubt(const Trail& trail, const BackupContents&
 
 }  // namespace
 
+// The terms of a base are tagged as from no cluster.
+bool IsFromItsWriter(const Term& term) {
+  return std::ranges::all_of(term.tags, [](ClusterId tag) { return tag == ClusterId{}; });
+}
+
 void RoundSources::Note(const BackupManifest& manifest) {
   names_[manifest.round] = manifest.source.name;
   std::vector<Reign>& reigns = reigns_[manifest.source.name];
-  // The terms of a base are tagged as from no cluster.
-  const auto is_cluster = [](ClusterId tag) { return tag != ClusterId{}; };
   for (const ChainLink& link : std::views::values(manifest.links)) {
     for (const Term& term : link.terms) {
-      if (std::ranges::any_of(term.tags, is_cluster) || Led(manifest.round, ReignOf(term)))
-        continue;
+      if (!IsFromItsWriter(term) || Led(manifest.round, ReignOf(term))) continue;
       reigns.push_back(ReignOf(term));
     }
   }

@@ -13,6 +13,9 @@
 
 namespace harbor {
 
+// Whether the cluster that gave a term to an agent had written it.
+bool IsFromItsWriter(const Term& term);
+
 // What some manifests tell of the clusters that they were read from.
 class RoundSources {
  public:

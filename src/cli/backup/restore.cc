@@ -85,9 +85,6 @@ class Restorer {
       throw Error(Fault::kRefused, *found.doubt_of_loss);
     }
     if (options_.time.age) found.point.age_ms = *options_.time.age / 1ms;
-    for (RestorePoint::Log& log : found.point.logs) {
-      if (before.level < FormatLevel::kSafeguards) log.time_ms.reset();
-    }
     const uint64_t plan = PlanOf(found.point);
     // `recover` has lost the point.
     if (begun != nullptr && begun->plan != plan) FailAsOther();

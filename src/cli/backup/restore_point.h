@@ -11,7 +11,7 @@ struct RestorePoint {
   struct Log {
     RoundId chain;
     LogPoint end;
-    // The log's time at the moment, if it is one. Stored from kSafeguards on.
+    // The log's time at the moment, if it is one. 0.4.0 did not store it.
     // Invariant: no key is restored that had expired by then. An empty entry takes the log there.
     Added<WallMs> time_ms;
 

@@ -70,6 +70,15 @@ Task<> RoundWriter::NoteWhole(ChainId chain, Position from) {
   whole_[chain][cluster] = from;
 }
 
+Task<> RoundWriter::NoteRight(std::string cluster, bool may_lead) {
+  const uint64_t sum = ClusterSum(cluster);
+  const Right known = rights_.contains(sum) ? rights_.at(sum) : Right();
+  if (known.version > 0 && known.may_lead == may_lead) co_return;
+  const Right right{known.version + 1, may_lead};
+  co_await StoreRight(store_, sum, right);
+  rights_[sum] = right;
+}
+
 void RoundWriter::SendPack() {
   scope_.Spawn(Upload(round().stamp, PackName(round(), packs_++), std::exchange(pack_, {})));
 }
@@ -139,6 +148,9 @@ void RoundWriter::Learn(const BackupContents& news) {
   widenings_.insert(news.widenings.begin(), news.widenings.end());
   checked_.insert(news.checked.begin(), news.checked.end());
   whole_.insert(news.whole.begin(), news.whole.end());
+  for (const auto& [cluster, right] : news.rights) {
+    rights_[cluster].TakeIfLater(right);
+  }
   broken_.insert(news.broken.begin(), news.broken.end());
   open_.covers.clear();
   for (const RoundId& other : news.rounds) {

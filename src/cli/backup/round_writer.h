@@ -39,6 +39,9 @@ class RoundWriter {
   Task<> NoteChecked(ChainId chain, Reign reign);
   // Likewise for the WholeCopies, of the cluster that is read.
   Task<> NoteWhole(ChainId chain, Position from);
+  // Likewise for the Rights.
+  Task<> NoteRight(std::string cluster, bool may_lead);
+  const Rights& rights() const { return rights_; }
 
   // Ends the round, and yields the chains that the store then has.
   Task<Chains> Save();
@@ -63,6 +66,7 @@ class RoundWriter {
   Widenings widenings_;
   CheckedReigns checked_;
   WholeCopies whole_;
+  Rights rights_;
   BackupManifest open_;  // Without its chains.
   bool has_changed_ = false;
   Bytes pack_;

@@ -99,15 +99,43 @@ class Importer {
       TellOfOtherKeys();
       notes_->SetEra(target_.era());
     }
-    Evictions evictions(source, succession_, *notes_, options_.allows_evictions);
+    Evictions evictions(source, succession_, *notes_, source.allows_evictions());
     Session session({source, target_, *notes_, evictions, tally_, options_.may_replace},
                     succession_, console_);
     // What would block the end should not cost two scans each time.
     if (!options_.source.is_followed || console_.wants_cutover()) session.RequireNoSuccessor();
     if (!options_.source.is_followed) return session.CopyOnce();
+    if (console_.wants_cutover()) RequireOperatorsWord(source);
     session.Follow();
     if (!console_.wants_cutover()) return session.EndIfQuiet();
+    if (!source.is_harbor()) RequireOperatorsWord(source);
     CutOver(session, options_.pause, tries_, console_);
+  }
+
+  // For what a cutover needs, and only the operator can know.
+  void RequireOperatorsWord(Source& source) {
+    std::vector<std::string> doubts;
+    if (source.is_standalone() && !succession_.has_sentinels() && !options_.has_no_sentinel &&
+        !options_.is_primary) {
+      doubts.push_back(fmt::format(
+          "no Sentinel speaks for {}, and a primary that Sentinel has replaced can look just the "
+          "same. If no Sentinel watches it, add --no-sentinel",
+          source.shards()[0]));
+    }
+    std::vector<std::string> servers = succession_.ReachedReplicas();
+    servers.insert(servers.begin(), source.shards().begin(), source.shards().end());
+    for (const std::string& server : servers) {
+      // One that is still closed would save that, and has been asked before.
+      if (options_.will_stop_source || tries_.owed_reopenings.contains(server) ||
+          CanSaveClosing(options_.source.credentials, server))
+        continue;
+      doubts.push_back(fmt::format(
+          "{} cannot save a setting, so it would take writes again after a restart. If you will "
+          "stop the source for good once the applications have moved, add --will-stop-source",
+          server));
+      break;
+    }
+    if (!doubts.empty()) Fail(Fault::kRefused, "{}", fmt::join(doubts, ". And "));
   }
 
   // Names a few of the target's keys that no import from this source has met.

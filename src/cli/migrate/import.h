@@ -16,10 +16,12 @@ struct ImportOptions {
   SourceOptions source;
   std::vector<std::string> own_addresses;  // Where the target serves clients.
   NotesPlace notes;
-  bool allows_evictions = false;
   bool may_replace = false;
   Duration pause{};         // The longest for which a cutover may hold the source's writes.
   bool is_primary = false;  // See Succession.
+  // What else the operator has stated for a cutover.
+  bool has_no_sentinel = false;
+  bool will_stop_source = false;
   std::vector<std::string> watchdog;  // The arguments that start a Watchdog.
 };
 

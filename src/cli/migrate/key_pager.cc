@@ -61,6 +61,13 @@ const Reply& Named(const Reply& pairs, BytesView name) {
   Fail(Fault::kCorrupt, "the source sent no {} in {}", name, pairs.Describe());
 }
 
+// Whether an error shows that the key has changed while it was read.
+bool MeansChange(const load::Reply& error) {
+  const auto starts = [&](BytesView start) { return error.text.starts_with(start); };
+  return std::ranges::any_of(
+      std::array{"WRONGTYPE", "NOGROUP", "ERR no such key", "ERR invalid cursor"}, starts);
+}
+
 }  // namespace
 
 KeyPager::KeyPager(const Source& source, Bytes key, Wanted wanted)
@@ -209,13 +216,25 @@ load::Command KeyPager::NextElements() const {
   return {Bytes(scan), key(), paging_->cursor, "COUNT", count};
 }
 
+void KeyPager::HearRefusedScript(const Reply& reply) {
+  // Nothing else tells the size of an element, which is at most this.
+  constexpr size_t kLargestElementBytes = 512 * kMiB;
+  if (MeansChange(reply)) return BeginAgain();
+  if (!source_->allows_evictions() && source_->room().free() / 2 < kLargestElementBytes) {
+    failure_ = fmt::format(
+        "the source may have too little free memory for one of its elements, and refuses to "
+        "measure them with EVAL_RO: {}",
+        reply.text);
+    return;
+  }
+  paging_->may_measure = false;
+  paging_->count = 1;
+}
+
 void KeyPager::HearNext(Reply reply) {
   if (step_ == Step::kSize) return HearSize(reply);
   if (paging_ && std::exchange(paging_->is_measuring, false) && reply.IsError()) {
-    // If it was not the script that was refused, the plain command gets the error too.
-    paging_->may_measure = false;
-    paging_->count = 1;
-    return;
+    return HearRefusedScript(reply);
   }
   if (reply.IsError()) return HearError(reply);
   if (step_ == Step::kElements && reply.Is(Reply::Kind::kInteger))
@@ -269,9 +288,7 @@ void KeyPager::ChooseNextPage(size_t last_bytes) {
 }
 
 void KeyPager::HearError(const Reply& reply) {
-  for (const BytesView start : {"WRONGTYPE", "NOGROUP", "ERR no such key", "ERR invalid cursor"}) {
-    if (reply.text.starts_with(start)) return BeginAgain();
-  }
+  if (MeansChange(reply)) return BeginAgain();
   if (reply.text.starts_with("ERR reply would exceed") && paging_ && paging_->count > 1) {
     paging_->count = 1;
   } else {

@@ -83,6 +83,7 @@ class KeyPager {
   bool MayOverflow() const;
   bool MeasuresPage() const;
   load::Command NextElements() const;
+  void HearRefusedScript(const load::Reply& reply);
   void HearOversize(size_t bytes);
   void HearNext(load::Reply reply);
   void HearError(const load::Reply& reply);

@@ -100,8 +100,8 @@ void RequireNoneUnfinished(const fs::path& own, Source& source, Target& target) 
   if (!is_own && !FindSharedKey(source, target)) return;
   Fail(Fault::kRefused,
        "an earlier import did not finish, and its notes, {}, were not found. Name the folder that "
-       "has them with --notes. If they are lost, delete the keys that it wrote, and name a new "
-       "folder",
+       "has them with --notes. If they are lost, delete the keys that it wrote, and add "
+       "--new-notes. Do that too if it read another source",
        is_own ? own.filename().string() : *names.begin());
 }
 
@@ -113,19 +113,20 @@ void RequireNotAnotherAtItsAddress(const Folder& folder, Source& source, Target&
   if (source.CountKeys().total() == 0 || IsEmpty(target) || FindSharedKey(source, target)) return;
   Fail(Fault::kRefused,
        "an earlier import read another server at this address, and this one has none of its keys. "
-       "If it is another source, name a new folder with --notes. Otherwise give --notes {}",
+       "If it is another source, name a new folder with --notes, and add --new-notes. Otherwise "
+       "give --notes {}",
        folder.path.parent_path().string());
 }
 
 void RequireFirstRun(const NotesPlace& place, const fs::path& own,
                      const std::optional<Folder>& suspect, Source& source, Target& target) {
-  const bool may_be_at_another_site = target.was_promoted() && !place.was_named;
+  const bool may_be_at_another_site = target.was_promoted() && !place.may_be_new;
   if (!suspect && !may_be_at_another_site) return;
   const std::optional<Bytes> key = IsEmpty(target) ? std::nullopt : FindSharedKey(source, target);
   if (!key) return;
   Fail(Fault::kRefused,
        "this cluster already has keys of the source, such as {}, and no notes of them were found. "
-       "{}. Otherwise name a new folder with --notes",
+       "{}. Otherwise name a new folder with --notes, and add --new-notes",
        Quoted(*key),
        suspect
            ? fmt::format("If the import from {} read the same data, rename {} to {}",
@@ -155,7 +156,7 @@ std::unique_ptr<Notes> OpenNotes(const NotesPlace& place, Source& source, Target
   if (ours.empty()) {
     ours.push_back(place.parent / (place.address + Suffix(place, target.founder())));
     RequireFirstRun(place, ours[0], suspect, source, target);
-    if (!place.was_named) RequireNoneUnfinished(ours[0], source, target);
+    if (!place.may_be_new) RequireNoneUnfinished(ours[0], source, target);
     fs::create_directories(ours[0]);
     fs::permissions(ours[0], fs::perms::owner_all);
   }

@@ -14,7 +14,8 @@ struct NotesPlace {
   std::filesystem::path parent;  // It has a folder for each source.
   // Otherwise it is NAME-imports, and those of other clusters beside it are searched too.
   bool was_named = false;
-  std::string address;  // Of the source, as the operator gave it.
+  bool may_be_new = false;  // By the operator's word, no earlier import of this source left keys.
+  std::string address;      // Of the source, as the operator gave it.
   uint32_t database = 0;
 };
 

@@ -18,20 +18,32 @@ load::Reply MemberOf(const load::Reply& pairs, std::string_view name) {
   return {};
 }
 
-// It is one transaction, so the running server's users keep their rights whatever fails.
-SavedClosing SaveUsersAsReaders(load::Client& client, const std::string& server) {
+bool SavesSettings(load::Client& client, const std::string& server) {
+  return !client.Call(server, {"CONFIG", "REWRITE"}, kSourcePatience).IsError();
+}
+
+bool HasUsableFileOfUsers(load::Client& client, const std::string& server) {
   const auto setting = [&](const char* name) {
     return Demand(client, server, {"CONFIG", "GET", name}).At(1).text;
   };
   // Redis 7.0 would drop the transactions of its append-only file while it loads that.
-  if (setting("aclfile").empty() || setting("appendonly") != "no") return {};
+  if (setting("aclfile").empty() || setting("appendonly") != "no") return false;
+  const load::Reply users = Demand(client, server, {"ACL", "USERS"});
+  return std::ranges::all_of(users.items, [&](const load::Reply& name) {
+    const load::Reply user = Demand(client, server, {"ACL", "GETUSER", name.text});
+    return MemberOf(user, "selectors").items.empty();
+  });
+}
+
+// It is one transaction, so the running server's users keep their rights whatever fails.
+SavedClosing SaveUsersAsReaders(load::Client& client, const std::string& server) {
+  if (!HasUsableFileOfUsers(client, server)) return {};
   SavedClosing saved{Place::kUsers};
   Bytes taking;
   Bytes giving;
   const load::Reply users = Demand(client, server, {"ACL", "USERS"});
   for (const load::Reply& name : users.items) {
     const load::Reply user = Demand(client, server, {"ACL", "GETUSER", name.text});
-    if (!MemberOf(user, "selectors").items.empty()) return {};
     load::Command undo = {"ACL", "SETUSER", name.text};
     std::istringstream rules(MemberOf(user, "commands").text);
     undo.insert(undo.end(), std::istream_iterator<Bytes>(rules), {});
@@ -52,9 +64,18 @@ SavedClosing SaveUsersAsReaders(load::Client& client, const std::string& server)
 
 }  // namespace
 
+bool CanSaveClosing(const load::Credentials& credentials, const std::string& server) try {
+  load::Client client(credentials);
+  return SavesSettings(client, server) ||
+         (HasUsableFileOfUsers(client, server) &&
+          !client.Call(server, {"ACL", "SAVE"}, kSourcePatience).IsError());
+} catch (const Error& error) {
+  if (error.fault() != Fault::kRefused) throw;
+  return false;
+}
+
 SavedClosing SaveClosing(load::Client& client, const std::string& server) {
-  if (!client.Call(server, {"CONFIG", "REWRITE"}, kSourcePatience).IsError())
-    return {Place::kSettings};
+  if (SavesSettings(client, server)) return {Place::kSettings};
   return SaveUsersAsReaders(client, server);
 }
 

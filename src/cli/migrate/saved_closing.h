@@ -12,6 +12,9 @@ struct SavedClosing {
   std::vector<std::string> undoing;  // The commands that give its users their rights back.
 };
 
+// Finds that out by having the server save its present settings. Throws if it cannot be reached.
+bool CanSaveClosing(const load::Credentials& credentials, const std::string& server);
+
 // Changes only the server's files. Throws if it cannot be reached.
 SavedClosing SaveClosing(load::Client& client, const std::string& server);
 

@@ -15,6 +15,7 @@ struct SourceOptions {
   load::Credentials credentials;
   bool only_this_database = false;  // Otherwise keys in another one are a failure.
   bool is_followed = false;
+  bool allows_evictions = false;
   bool was_opened = false;  // If so, a replica is the result of a failover, and no wrong address.
 };
 
@@ -28,6 +29,7 @@ class Source {
 
   load::Router& router() { return router_; }
   Room& room() const { return room_; }
+  bool allows_evictions() const { return options_.allows_evictions; }
   bool is_harbor() const { return router_.is_harbor(); }
   bool is_standalone() const { return !is_harbor() && first_view().own_id.empty(); }
   // The servers that have keys. Harbor's logs move without harm, so one node stands for them all.

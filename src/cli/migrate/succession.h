@@ -29,6 +29,8 @@ class Succession {
   const std::set<std::string>& members() const { return members_; }
   // A server's count of evicted keys when it was first seen as a replica, or else 0.
   uint64_t EvictedAsReplica(const std::string& run_id) const;
+  // Whether any has been heard to name a primary, in any session.
+  bool has_sentinels() const { return !sentinels_.announced().empty(); }
   bool has_begun() const { return !last_.names.empty(); }
 
   // Where a standalone source that was at this address is now. Only that server or the Sentinels

@@ -94,7 +94,6 @@ std::set<std::string> Target::Unfinished() {
 }
 
 void Target::ChangeUnfinished(const std::function<void(std::set<std::string>&)>& change) {
-  if (at_start_.level < FormatLevel::kSafeguards) return;
   while (true) {
     const MetaStore::Record record =
         Await<MetaStore::Outcome>([&] { return site_.Commit({.get = {kUnfinishedKey}}); }).got[0];

@@ -30,7 +30,7 @@ class Target {
   void ListKeys(const std::function<bool(const std::vector<Bytes>&)>& take);
   WallMs Date();
 
-  // From kSafeguards on, etcd names the notes of each import that has begun and not succeeded.
+  // etcd names the notes of each import that has begun and not succeeded.
   // Invariant: a run that lacks those notes can tell that they are missing.
   std::set<std::string> Unfinished();
   void NoteBegun(const std::string& notes);

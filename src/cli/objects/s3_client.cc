@@ -2,6 +2,7 @@
 
 #include <curl/curl.h>
 #include <fmt/ranges.h>
+#include <openssl/evp.h>
 
 #include <algorithm>
 #include <array>
@@ -23,13 +24,24 @@ size_t Receive(char* data, size_t /*one*/, size_t size, void* to) {
   return size;
 }
 
+// A bucket that locks its objects takes none without this.
+std::string Md5InBase64(BytesView body) {
+  std::array<unsigned char, 16> sum{};
+  HARBOR_CHECK(EVP_Digest(body.data(), body.size(), sum.data(), nullptr, EVP_md5(), nullptr) == 1);
+  std::array<unsigned char, 25> text{};
+  return {text.begin(), text.begin() + EVP_EncodeBlock(text.data(), sum.data(), sum.size())};
+}
+
 using Headers = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
 
 Headers HeadersOf(const S3Client::Request& request, const S3Access& access) {
   const Bytes sum = Sha256(request.body.value_or(""));
   std::vector<std::string> lines = {fmt::format(
       "x-amz-content-sha256: {:02x}", fmt::join(std::vector<uint8_t>(sum.begin(), sum.end()), ""))};
-  if (request.body) lines.emplace_back("Content-Type: application/octet-stream");
+  if (request.body) {
+    lines.emplace_back("Content-Type: application/octet-stream");
+    lines.push_back("Content-MD5: " + Md5InBase64(*request.body));
+  }
   if (!access.session_token.empty()) {
     lines.push_back("x-amz-security-token: " + access.session_token);
   }

@@ -1,6 +1,7 @@
 #include "cli/objects/s3_store.h"
 
 #include <curl/curl.h>
+#include <spdlog/spdlog.h>
 
 #include <boost/property_tree/xml_parser.hpp>
 #include <regex>
@@ -15,7 +16,9 @@ namespace {
 using Response = S3Client::Response;
 using Xml = boost::property_tree::ptree;
 
-constexpr int kTries = 5;
+// Until the store has served a request, a failure more likely means a wrong endpoint.
+constexpr int kFirstTries = 5;
+constexpr Duration kPatience = 5min;
 
 // Empty if it is no XML.
 Xml ParseXml(const Bytes& text) try {
@@ -31,7 +34,11 @@ std::string ErrorCodeOf(const Response& response) {
   return ParseXml(response.body).get("Error.Code", "");
 }
 
-bool MayPass(long status) { return status == 0 || status == 408 || status == 429 || status >= 500; }
+bool MayPass(const Response& response) {
+  const long status = response.status;
+  return status == 0 || status == 408 || status == 429 || (status >= 500 && status != 501) ||
+         (status == 400 && ErrorCodeOf(response) == "RequestTimeout");
+}
 
 void RequireSuccess(const Response& response, std::string_view action, const std::string& object) {
   if (response.status / 100 == 2) return;
@@ -105,11 +112,17 @@ class S3Store final : public ObjectStore {
 
   // `body` owns the request's.
   Task<Response> Send(S3Client::Request request, std::shared_ptr<const Bytes> body = {}) {
-    Backoff backoff(200ms, 2s);
+    Backoff backoff(200ms, 5s);
+    const Instant give_up = Now() + kPatience;
     for (int tries = 1;; ++tries) {
       Response response =
           co_await Blocking([client = client_, request, body] { return client->Send(request); });
-      if (tries == kTries || !MayPass(response.status)) co_return response;
+      has_served_ |= response.status / 100 == 2;
+      const bool is_patient = has_served_ || response.status == 429 || response.status == 503;
+      if (!MayPass(response) || (is_patient ? Now() >= give_up : tries >= kFirstTries)) {
+        co_return response;
+      }
+      if (tries == kFirstTries) spdlog::warn("{} is failing; trying again for some minutes", url_);
       co_await backoff.Wait();
     }
   }
@@ -136,6 +149,7 @@ class S3Store final : public ObjectStore {
   const std::string url_;
   const std::string endpoint_;
   const std::shared_ptr<S3Client> client_;
+  bool has_served_ = false;
 };
 
 }  // namespace

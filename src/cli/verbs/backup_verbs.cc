@@ -208,6 +208,8 @@ class BackupRun : public BackupVerb {
     app.add_option("--new-base-after", new_base_after_,
                    "Take a new base of each log whose last is this old, such as 7d");
     app.add_option("--rate", rate_, "The most to store, such as 100MB/s");
+    app.add_flag("--no-drill", is_no_drill_,
+                 "State that the last promotion was for good, if the backup cannot show it");
   }
 
   int Run() override {
@@ -229,7 +231,9 @@ class BackupRun : public BackupVerb {
 
  private:
   BackupOptions Options() const {
-    BackupOptions options{.logs = logs(), .bytes_per_second = rate_ ? ParseRate(*rate_) : 0};
+    BackupOptions options{.logs = logs(),
+                          .bytes_per_second = rate_ ? ParseRate(*rate_) : 0,
+                          .is_no_drill = is_no_drill_};
     if (every_) options.every = ParseSpan(*every_);
     if (new_base_after_) options.new_base_after = ParseSpan(*new_base_after_);
     if (every_ && (options.every < 100ms || options.every > 24h)) {
@@ -243,6 +247,7 @@ class BackupRun : public BackupVerb {
 
   std::string path_;
   bool follow_ = false;
+  bool is_no_drill_ = false;
   std::optional<std::string> every_;
   std::optional<std::string> new_base_after_;
   std::optional<std::string> rate_;

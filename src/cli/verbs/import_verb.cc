@@ -58,6 +58,12 @@ class ImportVerb : public Verb {
                  "The source is a cache: go on if it evicts keys, and delete their copies");
     app.add_flag("--is-primary", is_primary_,
                  "State that the source is the present primary, if its Sentinels cannot be asked");
+    app.add_flag("--no-sentinel", has_no_sentinel_,
+                 "For a cutover, state that no Sentinel watches the source");
+    app.add_flag("--will-stop-source", will_stop_source_,
+                 "For a cutover, agree to stop a source that cannot save its closing");
+    app.add_flag("--new-notes", new_notes_,
+                 "State that no unfinished import of this source has left keys in this cluster");
     app.add_flag("--watchdog", is_watchdog_)->group("");
     app.add_option("--password-file", password_file_,
                    "Its first line is the source's password; else $HARBOR_PASSWORD");
@@ -82,11 +88,13 @@ class ImportVerb : public Verb {
         .source = {.servers = {url.address},
                    .credentials = CredentialsFor(url, ClientPassword(password_file_)),
                    .only_this_database = url.database.has_value(),
-                   .is_followed = follow_ || cutover_},
-        .allows_evictions = allow_evictions_,
+                   .is_followed = follow_ || cutover_,
+                   .allows_evictions = allow_evictions_},
         .may_replace = replace_,
         .pause = ParseDuration(pause_),
         .is_primary = is_primary_,
+        .has_no_sentinel = has_no_sentinel_,
+        .will_stop_source = will_stop_source_,
         .watchdog = WatchdogArguments()};
     if (options.pause < 1ms || options.pause > 1h)
       Fail(Fault::kInvalid, "--pause must be from 1ms to 1h");
@@ -144,6 +152,7 @@ class ImportVerb : public Verb {
     return {.parent = notes_.empty() ? config.path.parent_path() / (config.name() + "-imports")
                                      : fs::path(notes_),
             .was_named = !notes_.empty(),
+            .may_be_new = new_notes_,
             .address = url.address,
             .database = url.database.value_or(0)};
   }
@@ -153,6 +162,9 @@ class ImportVerb : public Verb {
   bool follow_ = false;
   bool cutover_ = false;
   bool is_primary_ = false;
+  bool has_no_sentinel_ = false;
+  bool will_stop_source_ = false;
+  bool new_notes_ = false;
   bool is_watchdog_ = false;
   bool replace_ = false;
   bool allow_evictions_ = false;
@@ -161,7 +173,8 @@ class ImportVerb : public Verb {
 const RegisterVerb<ImportVerb> kImport(
     {.name = "import",
      .summary = "Copy a live Redis, Valkey or Harbor into this cluster, and compare every key",
-     .example = "harbor import -c demo/primary.toml --from redis://127.0.0.1:6379 --cutover"});
+     .example = "harbor import -c demo/primary.toml --from redis://127.0.0.1:6379 --cutover "
+                "--no-sentinel"});
 
 }  // namespace
 }  // namespace harbor

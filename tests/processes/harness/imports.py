@@ -10,6 +10,8 @@ from harness.waiting import wait_until
 CLOSING = b"\r\n1000000\r\n"
 NEW_SCAN = b"$4\r\nSCAN\r\n$1\r\n0"
 CUTOVER = ["--cutover", "--pause", "60s"]
+# Most sources of the tests have no Sentinel, and no file of settings.
+OPERATORS_WORD = ["--no-sentinel", "--will-stop-source"]
 SMALL_SITE = ["--role", "primary", "--nodes", 4, "--domain-per-node", "--logs", 4]
 
 
@@ -19,16 +21,17 @@ class Target:
         self.client = site.client()
         self.log = site.dir / "import.log"
         self.running = None
+        self.word = OPERATORS_WORD
 
     def run(self, source, *options, expect=0):
         url = source if "://" in source else f"redis://{source}"
-        done = self.site.run("import", "--from", url, *options, expect=expect)
+        done = self.site.run("import", "--from", url, *options, *self.word, expect=expect)
         return done.stdout + done.stderr
 
     def launch(self, source, *options):
         self.log.write_text("")
         self.running = harbor.launch(self.log, "import", "-c", self.site.config,
-                                     "--from", f"redis://{source}", *options)
+                                     "--from", f"redis://{source}", *options, *self.word)
 
     def wait_for(self, text, times=1):
         def said():

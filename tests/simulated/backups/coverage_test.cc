@@ -412,7 +412,9 @@ TEST(CoveredWrites, AChainThatWentOnFromAFilteredCopyAndStoppedShortOfItsPromoti
   GoOnRegardless(run);
   EXPECT_FALSE(FindsPoint(run, filtered.date_ms));
   PromoteDr(run);
-  run.Must(run.BackUp());
+  // No agent of this release saw it as a standby.
+  EXPECT_TRUE(FailedWith(run.Attempt(run.BackUp()), Fault::kRefused, "--no-drill"));
+  run.Must(run.BackUp({.is_no_drill = true}));
   EXPECT_FALSE(FindsPoint(run, filtered.date_ms));
 }
 
