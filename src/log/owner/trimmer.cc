@@ -115,7 +115,7 @@ Task<> Trimmer::Tidy() {
       checkpoints.size() == 1 || (checkpoints.size() < DirectoryState::kMaxCheckpoints &&
                                   2 * age >= context_.options.retention &&
                                   checkpoints.back().high.position <= LowestWatermark());
-  if (due && FilesMovedOn()) co_await TakeCheckpoint();
+  if (due && !flushing_.locked() && FilesMovedOn()) co_await TakeCheckpoint();
   catalog_.ExpectTrimThrough(std::min(LowestWatermark(), checkpoints.back().low));
 }
 
@@ -229,6 +229,7 @@ Task<> Trimmer::CheckpointNow() {
   context_.RequireWritable();
   if (!IsWhole(directory_.state(), entries_.last()))
     Fail(Fault::kRefused, "the log is being seeded");
+  const auto flushing = co_await flushing_.Lock();
   co_await writer_->Seal();
   co_await applier_.Flush();
   // Otherwise the checkpoint would keep tables that a compaction is about to replace.

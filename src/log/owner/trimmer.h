@@ -66,6 +66,9 @@ class Trimmer {
   const Watermarks& watermarks_;
   HistoryKeeper history_{context_, directory_};
   Mutex turn_;
+  // Held by CheckpointNow. Another checkpoint in the middle of its flush would free no entry, and
+  // take one of the few places.
+  Mutex flushing_;
   const Instant started_at_ = Now();
   Instant batch_offered_at_ = Instant::min();
   WallMs complete_ms_ = 0;  // As last seen in the view.
