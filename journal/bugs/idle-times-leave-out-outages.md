@@ -13,3 +13,5 @@
 **Cost** Outages count only from `upgrade finalize` on, and only the last 32. A delivery that was dated back across an outage before that then seems older by the outage. `OpenBugOfIdleTimes.*` shows the first limit.
 
 **Wrong guess** At first gaps counted below level 3 too, and a moment inside one was stored as its end. An attacking model showed that `XCLAIM IDLE 300000` then read back as 388 ms, where 0.4.0 is right.
+
+**Later** From level 4 every stamp holds its count of gaps, so forgotten outages count as they do for a deadline. That costs a delivery three or four bytes. See `Stamps.CountTheGapsThatAreForgotten`.

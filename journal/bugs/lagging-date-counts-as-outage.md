@@ -11,3 +11,5 @@
 **Test** `TimeToLive.IsNotCutByADateThatLaggedBeforeASettledOutage`.
 
 **Left** A term from before `upgrade finalize` does not tell its lag. Taking 100 ms off for all of those would change `PEXPIRETIME` of every key that an earlier release stored. `OpenBug.ADateThatLaggedBeforeFinalizingCutsATimeToLive` shows the cut.
+
+**Ended in 0.5.0,** where [no date expires a key](../nobody-settles-an-outage.md). `TimeToLive.IsNotCutByADateThatLaggedBeforeAnOutage` runs before and after finalizing.

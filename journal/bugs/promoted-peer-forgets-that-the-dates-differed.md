@@ -31,3 +31,5 @@ Both may refuse dates that were right. The second also needs the parent log to a
 **Test** `Gap.IsNotBoundedByADateThatThePromotedPeerDeniedBeforeIt`, which failed before. `Gap.IsNotBoundedByADateThatOneOfTwoPeersDenied` fails if only the last peer that was heard counts.
 
 **Cost** If the sites' clocks differ by over a second and both lose power, all older keys with deadlines give errors until `settle-outage --outage` with `--force`. A denial also lasts while any peer is silent that has not agreed since, until that is paused or removed.
+
+**Ended in 0.5.0** by [deleting `settle-outage`](../nobody-settles-an-outage.md), so no date expires a key. The four open cases went with it, and so did the tests of denials. `Gap.IsNotShortenedByTheSkewOf*` and `Gap.IsNotSettledForAnEarlierReleasesVerb` took their place.

@@ -10,4 +10,4 @@
 
 **Test** `DatedDeadline.FollowsSmallStepsThatAddUpToALargeOne`.
 
-**Left** The sum is believed after 30 s, like any large step, and not while a peer contradicts it. A node that restarts meanwhile has the settings' date, which is up to a second from its fellows'. `OpenBug.ANodeThatRestartsSoonAfterSeveralSmallStepsHasAnEarlyDate` shows that.
+**Later** The sum is believed after 30 s, like any large step, and not while a peer contradicts it. A node that restarted meanwhile had the settings' date, up to a second from its fellows'. Since 0.5.0 it copies the date along with the steady time. `DatedDeadline.IsNoEarlierOnANodeThatRestartsSoon...` was an expected failure before. If all nodes restart together, they all have the settings' date.

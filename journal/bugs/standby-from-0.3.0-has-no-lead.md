@@ -2,7 +2,7 @@
 
 **Found by** a model testing [the measuring of gaps](../gaps.md).
 
-**Showed** A standby is upgraded from 0.3.0 with no boot. Before it hears its primary again, that boots or is lost. Keys that may have expired then give `CLUSTERDOWN` until `settle-outage`. No answer is wrong.
+**Showed** A standby is upgraded from 0.3.0 with no boot. Before it hears its primary again, that boots or is lost. Keys that may have expired then give `CLUSTERDOWN` until they surely have. No answer is wrong.
 
 **Cause** The lead that 0.3.0 stored is not carried into `Leads`.
 

@@ -15,3 +15,5 @@
 **Cost** An operator whose clocks fell behind must add `--force`.
 
 **Left** If the operator and all clocks say the same wrong thing, Harbor sees just what it would see if they were right. It could then be safe only by never settling an outage. A settled length could be made correctable, since compaction ignores it, but that would bring back locks that clients had seen expire.
+
+**Ended in 0.5.0,** which [never settles an outage](../nobody-settles-an-outage.md). `Bound.*` and `ExpiryStories.WithAnOperatorWho*` give any length, and no key expires early.

@@ -78,7 +78,8 @@ class RunningCore final : public Core {
     surroundings_.network.Serve(&server_);
     co_await membership_->Join();
 
-    clock_keeper_.emplace(cluster_, server_, surroundings_.disk, options_.boot);
+    clock_keeper_.emplace(cluster_, server_, surroundings_.disk, options_.boot,
+                          surroundings_.is_clock_synchronized);
     const auto lag = [this] { return host_ ? host_->active_lag() : Duration{}; };
     const auto serves = [this](LogId log) { return host_ && host_->Find(log) != nullptr; };
     health_.emplace(cluster_, server_, pulse_, detector_, *store_, surroundings_, lag, serves,

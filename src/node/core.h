@@ -28,6 +28,8 @@ struct Surroundings {
   std::function<std::optional<double>()> cpu_quota = [] { return std::nullopt; };
   // See RecoveryDeputy.
   std::function<Task<>(std::vector<Member>)> recover;
+  // Whether NTP has set the machine's wall clock.
+  std::function<bool()> is_clock_synchronized = [] { return false; };
 };
 
 // A whole node but for its client and HTTP ports. Destroying it is a crash.

@@ -80,11 +80,10 @@ class Clocks : public Scenario {
     Do(site, false, [&](Transaction& data) { fate = ExpiryJudge::Look(data, key).fate; });
     return fate;
   }
-  // As `harbor settle-outage` does.
-  Result<Empty> SettleOutage(Site& site, std::optional<int64_t> outage_ms = {}) {
+  // As `harbor outage` does.
+  Result<uint32_t> BoundOutage(Site& site, Duration at_most, uint32_t last = 1, LogId log = kLog) {
     harbor::Site console(site.name(), site.admin().network(), site.admin().meta());
-    return Attempt(
-        console.CallOwner(SettleGaps{kLog, Status(site).open_gaps.value().spell, outage_ms}));
+    return Attempt(console.CallOwner(BoundGaps{log, last, at_most / 1ms}));
   }
   // The key must not be in doubt.
   bool Has(Site& site, const Bytes& key,
@@ -126,11 +125,18 @@ class Clocks : public Scenario {
     }
   }
 
+  static void SetSynchronized(Site& site, bool is_synchronized) {
+    for (Node& node : site.nodes()) {
+      node.is_synchronized = is_synchronized;
+    }
+  }
+
   // After a new boot, the nodes have only their machines' clocks to go by.
   static void Stop(Node& node, bool new_boot) {
     if (new_boot) {
       const auto entered = node.machine.Enter();
       node.machine.disk()->Remove("clock");
+      ++node.boots;
     }
     node.machine.Crash();
   }

@@ -23,7 +23,7 @@ ExpiryJudge::Seen ExpiryJudge::Look(Transaction& data, BytesView key) try {
   const LogTime& time = data.time();
   const WallMs end_ms = time.LikelyEnd(found.deadline);
   return {LogTime::Fate::kLive, time.SureEnd(found.deadline) - time.now_ms, end_ms - time.now_ms,
-          end_ms - time.ahead_of_date_ms};
+          end_ms - time.ahead_of_date_ms, time.EarliestEnd(found.deadline) - time.now_ms};
 } catch (const Error& error) {
   if (error.fault() != Fault::kUnavailable) throw;
   return {LogTime::Fate::kInDoubt};
@@ -92,8 +92,10 @@ void ExpiryJudge::CheckKey(size_t number, const Reader& reader, const Seen& seen
   }
   ends_on_time(reader.answered_ms + seen.most_left_ms);
   if (reader.is_primary) {
-    const int64_t outages_ms = excuses_outages_ ? OutagesSince(number) : 0;
-    at_most(reader.asked_ms + seen.left_ms - latest, outages_ms, "late");
+    const auto excused_ms = [&](bool excuses) { return excuses ? OutagesSince(number) : 0; };
+    at_most(reader.asked_ms + seen.served_ms - latest, excused_ms(excuses_outages_), "late");
+    at_most(reader.asked_ms + seen.left_ms - latest, excused_ms(excuses_told_outages_),
+            "told late");
   }
   if (!were_wrong_) at_most(std::max(earliest - seen.date_ms, seen.date_ms - latest), 0, "moved");
 }

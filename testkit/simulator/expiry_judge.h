@@ -27,6 +27,7 @@ class ExpiryJudge {
     int64_t most_left_ms = 0;
     int64_t left_ms = 0;
     WallMs date_ms = 0;
+    int64_t served_ms = 0;  // How much longer it gives the value.
   };
   // One read of all keys.
   using Sight = std::vector<Seen>;
@@ -52,7 +53,11 @@ class ExpiryJudge {
   void NotePowerLoss() { had_power_loss_ = true; }
   void NoteWrongClocks() { were_wrong_ = true; }
   // Clocks are behind, or a site boots after some have disagreed.
-  void ExcuseOutages() { excuses_outages_ = true; }
+  void ExcuseOutages() { excuses_outages_ = excuses_told_outages_ = true; }
+  // Clocks are behind, and say that they are not set. Only what TTL says may be late for that.
+  void NoteUnsetClocks() { were_wrong_ = excuses_told_outages_ = true; }
+  // An operator has bounded an outage. If with too little, that excuses outages.
+  void NoteBound() { were_wrong_ = true; }
   void Check(const Reader& reader, const Sight& sight);
 
  private:
@@ -65,6 +70,7 @@ class ExpiryJudge {
   bool had_power_loss_ = false;
   bool were_wrong_ = false;
   bool excuses_outages_ = false;
+  bool excuses_told_outages_ = false;
 };
 
 }  // namespace harbor::simulate

@@ -224,6 +224,7 @@ CoreOptions Site::OptionsFor(const Node& node) const {
   options.self.machine = MachineOf(node);
   options.self.release = kRelease;
   options.self.ceiling = node.ceiling;
+  options.boot = std::to_string(node.boots);
   options.moved = node.starts_with_moved;
   for (size_t number = 0; number < plan_.nodes; ++number) {
     if (number < nodes_.size() && nodes_[number].unlisted) continue;
@@ -270,7 +271,8 @@ Task<> Site::ServeAs(Node& node) {
   std::unique_ptr<Core> core = co_await Core::Start(
       {machine.network(), machine.disk(), machine.meta(), engines, cpu_time,
        [this] { return backlog_bytes; }, MeasureSimulatedSpeed, [this] { return core_wait; },
-       [] { return Duration{}; }, [] { return std::nullopt; }, recover},
+       [] { return Duration{}; }, [] { return std::nullopt; }, recover,
+       [&node] { return node.is_synchronized; }},
       OptionsFor(node));
   node.core = &machine.Own(std::move(core));
   const std::unique_ptr<Node, void (*)(Node*)> forget(&node, [](Node* it) { it->core = nullptr; });

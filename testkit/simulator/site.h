@@ -20,6 +20,8 @@ struct Node {
   bool moved = false;
   bool starts_with_moved = false;              // As `harbor node --moved`.
   FormatLevel ceiling = FormatLevel::kNewest;  // Of the program that it last started.
+  uint64_t boots = 0;                          // Those that have ended its monotonic clock.
+  bool is_synchronized = false;                // What its kernel says of NTP.
 
   const std::string& name() const { return original ? original->name() : machine.name(); }
   NodeId id() const { return NodeIdOf(name()); }

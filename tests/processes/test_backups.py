@@ -1,5 +1,6 @@
 """`harbor backup`, with RocksDB, a folder and a real S3 server."""
 
+import contextlib
 import json
 import os
 import re
@@ -64,9 +65,11 @@ def test_the_manuals_commands_bring_back_every_type_of_key(start_pair, new_site,
     for words in commands:
         if "--at" in words:
             words[words.index("--at") + 1] = good
-        if words[0] == "settle-outage":
+        if words[0] == "outage":
             with pytest.raises(ReplyError, match="may have expired"):
                 new.client().call("GET", "brief")
+            bound = words  # It makes every deadline later, so it comes last.
+            continue
         harbor(*[word for word in words if word != "--follow"], cwd=tmp_path)
 
     assert pair.status("dr")["backup"]["time_ms"] > datetime.fromisoformat(good).timestamp() * 1000
@@ -76,9 +79,17 @@ def test_the_manuals_commands_bring_back_every_type_of_key(start_pair, new_site,
 
     restored = new.client()
     assert [got == wanted for got, wanted in zip(restored.pipeline(READS), expected)] == [True] * 9
-    assert restored.call("GET", "brief") is None
+
+    def is_gone():
+        with contextlib.suppress(ReplyError):
+            assert restored.call("GET", "brief") is None
+            return True
+
+    wait_until(is_gone, "the key's remaining life to pass")
     assert abs(restored.call("PEXPIRETIME", "lasting")
                - client.call("PEXPIRETIME", "lasting")) < 2000
+    assert "counts as at most 0" in harbor(*bound, cwd=tmp_path).stdout
+    assert restored.call("GET", "brief") is None
     assert restored.call("INCR", "balance") == 201
     assert client.call("INCR", "balance") == 301
     pair.wait_mirrored()

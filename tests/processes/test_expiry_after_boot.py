@@ -33,6 +33,15 @@ def boot_later(site, skew_ms=OUTAGE_MS):
     return power_on(site, skew_ms)
 
 
+def outage_advice(site):
+    return [advice for advice in site.status()["advice"] if advice["topic"] == "outage"]
+
+
+def assert_in_doubt(client, key):
+    with pytest.raises(ReplyError, match="nothing has measured"):
+        client.call("GET", key)
+
+
 def test_new_lives_end_on_time_and_only_older_deadlines_are_in_doubt(init_site):
     site = init_site("east", "--role", "primary", "--nodes", 3, "--logs", 1).start_all()
     site.client().call("SET", "{a}old", "lease", "EX", 500)
@@ -64,7 +73,7 @@ def test_new_lives_end_on_time_and_only_older_deadlines_are_in_doubt(init_site):
         client.call("GET", "{a}old")
 
 
-def test_status_names_the_outage_and_the_operator_settles_it(init_site):
+def test_status_notes_the_outage_and_asks_for_nothing(init_site):
     site = init_site("east", "--role", "primary", "--nodes", 3, "--logs", 1).start_all()
     for key in ("{a}token", "{a}set", "{a}deleted", "{a}counter"):
         site.client().call("SET", key, 1, "EX", 900 if key == "{a}counter" else 500)
@@ -78,14 +87,8 @@ def test_status_names_the_outage_and_the_operator_settles_it(init_site):
 
     status = site.status()
     assert OUTAGE_MS < status["logs"][0]["open_gaps"]["by_date_ms"] < OUTAGE_MS + 120_000
-    assert ["harbor settle-outage" in str(a) for a in status["advice"] if a["topic"] == "outage"] \
-        == [True]
-    assert "confirm that length with --yes" in site.run("settle-outage", expect=2).stderr
-    assert "is not a time" in site.run("settle-outage", "--outage", "soon", expect=2).stderr
-    assert site.status()["logs"][0]["open_gaps"]["count"] == 1
-
-    assert "Settled 1 of 1 log" in site.run("settle-outage", "--yes").stdout
-    assert client.call("GET", "{a}token") is None
+    assert [(advice["severity"], "`harbor" in str(advice)) for advice in outage_advice(site)] \
+        == [("note", False)]
     lines = [json.loads(line) for line in site.run("log", "read", "--log", 0).stdout.splitlines()]
     assert abs(lines[-1]["time_ms"] - OUTAGE_MS - 1000 * time.time()) < 60_000
     dates = [effect["expires_ms"] for line in lines for effect in line["effects"]
@@ -94,76 +97,74 @@ def test_status_names_the_outage_and_the_operator_settles_it(init_site):
     assert [effect[3] for _, _, effects in client.call("HARBOR.LOG", 0, 1, 10_000, key="{a}")
             for effect in effects if effect[1] == b"{a}counter"] == dates
     assert 120 < client.call("TTL", "{a}counter") <= 300
-    assert site.status()["logs"][0]["open_gaps"] is None
-    assert "No log has an outage" in site.run("settle-outage", "--yes").stdout
 
 
-def test_logs_with_different_outages_do_not_get_one_length(init_site):
+def test_a_lock_is_free_within_its_life_and_no_sooner_whatever_the_dates(init_site):
+    site = init_site("east", "--role", "primary", "--nodes", 3, "--logs", 1).start_all()
+    began = time.monotonic()
+    site.client().call("SET", "lock", "first", "EX", 8)
+    client = boot_later(site, TEN_HOURS_MS)
+    site.run("outage", "--at-most", "7d")
+
+    def takes():
+        with contextlib.suppress(ReplyError):
+            return client.call("SET", "lock", "second", "NX")
+
+    wait_until(takes, "the lock")
+    assert time.monotonic() > began + 8
+
+
+def test_the_operator_bounds_an_outage_that_the_dates_do_not(init_site):
     site = init_site("east", "--role", "primary", "--nodes", 3, "--logs", 2).start_all()
-    site.client().pipeline([("SET", key, 1) for key in "ab"])  # One in each log.
-    client = boot_later(site)
-    assert "has no log 2" in site.run("settle-outage", "--log", 2, expect=2).stderr
-    assert "Settled 1 of 1 log" in site.run("settle-outage", "--log", 0, "--yes").stdout
-    client.pipeline([("SET", key, "held", "EX", 300) for key in "ab"])
-    client = boot_later(site)
+    assert "Nothing was changed" in site.run("outage", "--at-most", "1s").stdout
+    site.client().pipeline([("SET", key, "held", "EX", 3600) for key in "ab"])  # One in each log.
+    client = boot_later(site, -TEN_HOURS_MS)
+    assert_in_doubt(client, "a")
+    [advice] = outage_advice(site)
+    assert advice["severity"] == "warning" and "`harbor outage --at-most" in str(advice)
+    assert "is not a time" in site.run("outage", "--at-most", "soon", expect=2).stderr
+    assert "100 years" in site.run("outage", "--at-most", "40000d", expect=2).stderr
 
-    refusal = site.run("settle-outage", "--outage", "10min", "--yes", expect=1).stderr
-    assert "--log 0: 1 outage " in refusal and "--log 1: 2 outages " in refusal
-    site.run("settle-outage", "--log", 0, "--outage", "0s", "--yes")
-    site.run("settle-outage", "--outage", "10min", "--yes")
-    assert [client.call("GET", key) for key in "ab"] == [b"held"] * 2
+    for at_most, is_served in (("10min", True), ("10h", False), ("0", True)):
+        assert "In 2 logs" in site.run("outage", "--at-most", at_most).stdout
+        for key in "ab":
+            if is_served:
+                assert client.call("GET", key) == b"held"
+            else:
+                assert_in_doubt(client, key)
+    gaps = site.status()["logs"][0]["open_gaps"]
+    assert (gaps["count"], gaps["at_most_ms"], gaps["bounded"]) == (1, 0, True)
+    assert [advice["severity"] for advice in outage_advice(site)] == ["note"]
 
 
-def test_a_length_that_the_dates_deny_needs_force(init_site):
+def test_status_says_how_many_outages_need_a_bound(init_site):
     site = init_site("east", "--role", "primary", "--nodes", 3, "--logs", 1).start_all()
     site.client().call("SET", "lease", "held", "EX", 3600)
-    client = boot_later(site)
-    refusal = site.run("settle-outage", "--outage", "10h", "--yes", expect=1).stderr
-    assert "that the dates show, so nothing was changed" in refusal
+    for _ in range(2):
+        client = boot_later(site, -TEN_HOURS_MS)
+        client.call("SET", "later", 1)
+    site.run("outage", "--at-most", "1min")
+    assert_in_doubt(client, "lease")
+    assert "`harbor outage --last 2 --at-most" in str(outage_advice(site))
+    site.run("outage", "--last", 2, "--at-most", "1min")
     assert client.call("GET", "lease") == b"held"
-    site.run("settle-outage", "--outage", "10h", "--force", "--yes")
-    assert client.call("GET", "lease") is None
 
 
-def test_a_length_that_the_machines_clocks_deny_needs_force(init_site):
-    site = init_site("east", "--role", "primary", "--nodes", 3, "--logs", 1).start_all()
-    site.client().call("SET", "lease", "held", "EX", 3600)
-    boot_later(site, TEN_HOURS_MS).call("SET", "later", 1)
-    (site.dir / "east.skew").write_text("0")
-    wait_until(lambda: all((node["clock_ahead_ms"] or 0) < -OUTAGE_MS
-                           for node in site.status()["nodes"]), "the corrected clocks")
-    assert "--force" in site.run("settle-outage", "--outage", "9h", "--yes", expect=1).stderr
-    site.run("settle-outage", "--outage", "0s", "--yes")
-    assert site.client().call("GET", "lease") == b"held"
-
-
-def test_a_length_that_a_peers_clocks_deny_needs_force(init_site):
+def test_a_promoted_site_whose_clocks_differ_serves_no_dead_key_and_expires_no_live_one(init_site):
     shape = ("--code", "3x", "--nodes", 3, "--logs", 1)
     west = init_site("west", "--role", "standby", *shape).start_all()
     east = init_site("east", "--role", "primary", *shape).start_all()
+    boot_later(east, TEN_HOURS_MS).call("SET", "first", 1)
     east.run("peer", "add", "west", "--peer-config", west.config)
-    east.client().call("SET", "lease", "held", "EX", 3600)
+    wait_until(lambda: any(advice["topic"] == "peer-clock" for advice in east.status()["advice"]))
+    east.client().pipeline([("SET", "token", 1, "EX", 500), ("SET", "lease", 1, "EX", 3600)])
     east.wait_mirrored("west")
     power_off(east)
-    boot_later(west, 0)
-    client = power_on(east, TEN_HOURS_MS)
-    wait_until(lambda: any(advice["topic"] == "peer-clock" for advice in east.status()["advice"]))
-    refusal = east.run("settle-outage", "--outage", "9h", "--yes", expect=1).stderr
-    assert "the earliest clocks, here or at a peer, show, so nothing was changed" in refusal
-    east.run("settle-outage", "--outage", "0s", "--yes")
-    assert client.call("GET", "lease") == b"held"
-
-
-def test_dates_that_went_back_for_one_log_settle_none(init_site):
-    site = init_site("east", "--role", "primary", "--nodes", 3, "--logs", 2).start_all()
-    writes = [("SET", key, 1) for key in "ab"]  # One in each log.
-    site.client().pipeline(writes)
-    boot_later(site, -OUTAGE_MS).pipeline(writes)
-    site.run("settle-outage", "--log", 0, "--outage", "0s", "--yes")
-    assert "--force" in site.run("settle-outage", "--outage", "3s", "--yes", expect=1).stderr
-    boot_later(site, -OUTAGE_MS).pipeline(writes)
-    assert "the date went back" in site.run("settle-outage", "--yes", expect=1).stderr
-    assert "Settled 1 of 1" in site.run("settle-outage", "--log", 0, "--yes").stdout
+    boot_later(west)
+    assert "is not the primary" in west.run("outage", "--at-most", 0, expect=1).stderr
+    west.run("promote", "--yes")
+    assert_in_doubt(west.client(), "token")
+    assert west.client().call("GET", "lease") == b"1"
 
 
 def test_no_deadline_is_compared_with_a_guess(init_site):
@@ -191,11 +192,11 @@ def test_idle_times_count_an_outage_and_may_begin_inside_it(init_site):
         return [round(idle_ms / (OUTAGE_MS / 2)) for _, _, idle_ms, _ in pending]
 
     assert halves_idle("{a}jobs") == halves_idle("{a}copy") == [2, 1]
-    site.run("settle-outage", "--yes")
+    site.run("outage", "--at-most", "1h")
     assert halves_idle("{a}jobs") == halves_idle("{a}copy") == [2, 1]
 
 
-def test_a_branchs_outage_is_settled_by_its_name(init_site):
+def test_a_branchs_outage_is_named_and_bounded_by_its_name(init_site):
     site = init_site("east", "--role", "primary", "--nodes", 3, "--logs", 1).start_all()
     for key, seconds in (("token", 500), ("lease", 3600)):
         site.client().call("SET", key, 1, "EX", seconds)
@@ -209,72 +210,18 @@ def test_a_branchs_outage_is_settled_by_its_name(init_site):
             return drill.call("SET", "own", 2) and drill.call("GET", "lease")
 
     wait_until(serves, "the branch to serve")
-    with pytest.raises(ReplyError, match="nothing has measured"):
-        drill.call("GET", "token")
-    assert "no branch named" in site.run("settle-outage", "--branch", "dril", expect=1).stderr
-    assert "Settled 1 of 1" in site.run("settle-outage", "--branch", "drill", "--yes").stdout
-    assert [drill.call("GET", key) for key in ("token", "lease")] == [None, b"1"]
+    assert_in_doubt(drill, "token")
+    wait_until(lambda: "In branch drill" in str(outage_advice(site)), "the branch's note")
+    assert "no branch named" in site.run("outage", "--branch", "dril", "--at-most", 0,
+                                         expect=1).stderr
+    assert "In 1 log" in site.run("outage", "--branch", "drill", "--at-most", 0).stdout
+    assert [drill.call("GET", key) for key in ("token", "lease")] == [b"1", b"1"]
+    assert_in_doubt(site.client(), "token")
 
     site.client().call("SET", "after", 1)
-    site.run("branch", "create", "later")
-    refusal = site.run("settle-outage", "--branch", "later", "--yes", expect=1).stderr
-    assert "came before the branch's moment" in refusal
-    site.run("settle-outage", "--branch", "later", "--outage", "10min", "--yes")
-
-
-def test_status_names_a_branchs_outage(init_site):
-    site = init_site("east", "--role", "primary", "--nodes", 3, "--logs", 1).start_all()
-    site.client().call("SET", "key", 1)
-    addresses = json.loads(site.run("branch", "create", "drill", "--json").stdout)["addresses"]
-    ClusterClient(addresses).call("SET", "own", 1)
-    boot_later(site).call("SET", "key", 2)
-    site.run("settle-outage", "--yes")
-
-    def advice():
-        return [str(advice) for advice in site.status()["advice"] if advice["topic"] == "outage"]
-
-    assert ["settle-outage --branch drill" in text for text in wait_until(advice)] == [True]
-    site.run("settle-outage", "--branch", "drill", "--yes")
-    assert not advice()
-
-
-def test_a_length_from_a_date_that_a_peer_had_denied_needs_force(init_site):
-    shape = ("--code", "3x", "--nodes", 3, "--logs", 1)
-    west = init_site("west", "--role", "standby", *shape).start_all()
-    east = init_site("east", "--role", "primary", *shape).start_all()
-    boot_later(east, -TEN_HOURS_MS).call("SET", "first", 1)
-    east.run("settle-outage", "--outage", "0s", "--yes")
-    east.run("peer", "add", "west", "--peer-config", west.config)
-    wait_until(lambda: any(advice["topic"] == "peer-clock" for advice in east.status()["advice"]))
-    east.client().call("SET", "lease", "held", "EX", 3600)
-    east.wait_mirrored("west")
-    power_off(east)
-    boot_later(west, 0)
-    west.run("promote", "--yes")
-    assert "when the outage began" in west.run("settle-outage", "--yes", expect=1).stderr
-    assert "--force" in west.run("settle-outage", "--outage", "9h", "--yes", expect=1).stderr
-    west.run("settle-outage", "--outage", "0s", "--yes")
-    assert west.client().call("GET", "lease") == b"held"
-
-
-def test_a_branch_is_not_settled_by_a_date_that_a_lost_peer_had_denied(init_site):
-    shape = ("--code", "3x", "--nodes", 3, "--logs", 1)
-    west = init_site("west", "--role", "standby", *shape).start_all()
-    east = init_site("east", "--role", "primary", *shape).start_all()
-    boot_later(east, -TEN_HOURS_MS).call("SET", "first", 1)
-    east.run("peer", "add", "west", "--peer-config", west.config)
-    wait_until(lambda: any(advice["topic"] == "peer-clock" for advice in east.status()["advice"]))
-    east.client().call("SET", "second", 1)
-    east.wait_mirrored("west")
-    power_off(west)
-    boot_later(east, -TEN_HOURS_MS).call("SET", "third", 1)  # The nodes forget the peer's clocks.
-    east.run("settle-outage", "--outage", "0s", "--yes")
-    addresses = json.loads(east.run("branch", "create", "drill", "--json").stdout)["addresses"]
-    ClusterClient(addresses).call("SET", "lease", "held", "EX", 3600)
-    boot_later(east, 0)
-    wait_until(lambda: "settle-outage --branch drill" in str(east.status()["advice"]))
-    settle = ("settle-outage", "--branch", "drill", "--yes")
-    assert "when the outage began" in east.run(*settle, expect=1).stderr
-    assert "--force" in east.run(*settle, "--outage", "9h", expect=1).stderr
-    east.run(*settle, "--outage", "0s")
-    assert ClusterClient(addresses).call("GET", "lease") == b"held"
+    made = json.loads(site.run("branch", "create", "later", "--json").stdout)
+    later = ClusterClient(made["addresses"])
+    assert_in_doubt(later, "token")
+    assert later.call("GET", "lease") == b"1"
+    site.run("outage", "--branch", "later", "--at-most", 0)
+    assert later.call("GET", "token") == b"1"

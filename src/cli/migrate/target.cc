@@ -26,7 +26,7 @@ Task<> Fulfil(Task<T> task, const Site& site, ClusterId meant, std::promise<Resu
 
 bool HasKeptAll(const LogDescription& before, const LogDescription& now) {
   const auto tenure = [](const Settings& of) { return std::tie(of.era, of.demotions, of.losses); };
-  // An outage, and its settling, move the dates of all deadlines.
+  // An outage, and its measure or bound, move the dates of all deadlines.
   const auto outages = [](const LogDescription& log) {
     return Pack(log.history.TimesAt(UINT64_MAX).gaps.remembered);
   };

@@ -97,7 +97,7 @@ class MomentSearch {
     if (std::ranges::any_of(cuts, &LogCut::is_guess)) {
       Fail(Fault::kRefused,
            "that date is ambiguous, since it falls in an outage that nothing has measured; give "
-           "one before or after it, or run `harbor settle-outage` on the primary");
+           "one before or after it");
     }
     std::ranges::sort(cuts, {},
                       [](const LogCut& cut) { return cut.time_ms - cut.kept.term.lead_ms; });

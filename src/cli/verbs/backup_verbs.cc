@@ -389,10 +389,9 @@ class BackupRestore : public BackupVerb {
       if (auto held = admin.Run(Try(FilterBeforePromotion(admin.site()))); held.ok())
         SayIfFiltered(*held);
       fmt::print(
-          "A key whose deadline has come since then gives an error, until you choose:\n"
-          "  harbor settle-outage -c {0} --yes              # it expires\n"
-          "  harbor settle-outage -c {0} --outage 0 --yes   # keys keep the time that they had "
-          "left\n",
+          "A key whose deadline has come since then gives an error for the time that it had left, "
+          "and then expires.\nTo serve such keys for that time instead, run:\n"
+          "  harbor outage -c {} --at-most 0\n",
           path_);
     }
     return kExitSuccess;

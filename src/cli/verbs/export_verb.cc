@@ -131,11 +131,11 @@ class ExportVerb : public Verb {
         // Redis would drop the key on that guess.
         const bool has_passed =
             held.part.expires_ms != 0 && held.part.expires_ms <= branch.moment_ms;
-        if (has_passed && held.deadline.gaps < gaps.count() && gaps.Unmeasured(0) &&
+        if (has_passed && held.deadline.gaps < gaps.count() && gaps.HasOpen() &&
             site.settings().TakesWrites()) {
           Fail(Fault::kRefused,
-               "a key may have expired in an outage that was not yet measured; run `harbor "
-               "settle-outage`, and export a later time");
+               "a key may have expired in an outage that was not yet measured; export a "
+               "later time, once such keys are gone or `harbor outage --at-most 0` has kept them");
         }
         file.Add(held.part);
       }

@@ -9,7 +9,4 @@ namespace harbor {
 // Names the nodes whose clocks are off, says if another site's are, and tells of unmeasured gaps.
 std::list<Advice> AdviseOnClocks(const Report& report);
 
-// "an outage that nothing has measured, from ...".
-std::string GapsText(const OpenGaps& gaps);
-
 }  // namespace harbor

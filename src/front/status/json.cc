@@ -76,7 +76,11 @@ Json ToJson(const LogPeerReport& peer) {
 }
 
 Json ToJson(const OpenGaps& gaps) {
-  return {FIELD(gaps, count), FIELD(gaps, since_ms), FIELD(gaps, by_date_ms)};
+  return {FIELD(gaps, count),
+          FIELD(gaps, since_ms),
+          FIELD(gaps, by_date_ms),
+          {"at_most_ms", ToJson(std::optional<int64_t>(gaps.at_most_ms))},
+          {"bounded", !gaps.unbounded}};
 }
 
 Json ToJson(const LogReport& log) {

@@ -26,7 +26,7 @@ NodeReading Reporter::Read() {
   if (!clock.agreed()) return reading;
   reading.clock_ahead_ms = WallNow() - clock.Civil();
   if (clock.Peer()) {
-    // Of several, one that is behind matters most: it limits how long an outage can have been.
+    // Of several, one that is behind matters most: it makes the next outage seem longer.
     const MsRange peers = clock.PeersAheadOfDate();
     reading.peer_ahead_ms = ClocksAgree(peers.least_ms, 0) ? peers.most_ms : peers.least_ms;
   }

@@ -14,32 +14,10 @@ constexpr int64_t kDateNoiseMs = 100;
 
 SpellId NewSpell() { return SpellId{Random() | 1}; }
 
-// The term's writer hears only its own peers. But a lead that was stored here shows how this site's
-// date compared with the term's, since a site's date keeps its distance from steady time at a boot.
-bool WasDeniedHere(const Term& term, const Leads& stored, const ClusterClock& site) {
-  const auto lead = std::ranges::find(stored.known, term.spell(), &Lead::spell);
-  return lead != stored.known.end() &&
-         !ClocksAgree(lead->ms - term.AheadOfDate(), site.DateLeadMs());
-}
-
-Gap GapAfter(const Term& term, WallMs at_ms, const Leads& stored, const ClusterClock& site) {
-  return {.spell_before = term.spell(),
-          .at_ms = at_ms,
-          .ahead_of_date_ms = term.AheadOfDate() - term.gaps.date_lag_ms.value_or(0),
-          .counted_ms = term.doubted_ms,
-          .date_was_denied = term.gaps.date_is_denied || WasDeniedHere(term, stored, site),
-          .setback_ms = term.gaps.setback_ms};
-}
-
 int64_t SetbackOf(SpellId spell, const Term& term) {
   if (spell == term.spell()) return term.gaps.setback_ms;
   const auto gap = std::ranges::find(term.gaps.remembered, spell, &Gap::spell_before);
   return gap != term.gaps.remembered.end() ? gap->setback_ms : 0;
-}
-
-bool APeerDeniesDate(const ClusterClock& site, int64_t margin_ms = 0) {
-  const MsRange peers = site.PeersAheadOfDate();
-  return !ClocksAgree(peers.least_ms - margin_ms, 0) || !ClocksAgree(peers.most_ms + margin_ms, 0);
 }
 
 }  // namespace
@@ -133,6 +111,29 @@ Instant LogClock::WhenTickPassed(WallMs time_ms) const {
   return std::min(site().WhenPassed(time_ms - SureLead()), harbor::Now() + 1ms * kClockToleranceMs);
 }
 
+Gap LogClock::GapAfter(const Term& term, WallMs at_ms) const {
+  Gap gap{.spell_before = term.spell(),
+          .at_ms = at_ms,
+          .ahead_of_date_ms = term.AheadOfDate() - term.gaps.date_lag_ms.value_or(0),
+          .counted_ms = term.doubted_ms,
+          .date_was_denied = term.gaps.date_is_denied,
+          .setback_ms = term.gaps.setback_ms,
+          .earlier_date_ms = term.gaps.earlier_date_ms};
+  // The term's writer hears only its own peers. But a lead that was stored here shows how this
+  // site's date compared with the term's, since a date keeps its distance from steady time at a
+  // boot.
+  const std::vector<Lead>& stored = directory_.state().leads.known;
+  const auto lead = std::ranges::find(stored, term.spell(), &Lead::spell);
+  if (lead == stored.end()) return gap;
+  const int64_t earlier_ms = lead->ms - term.AheadOfDate() - site().DateLeadMs();
+  if (level() < FormatLevel::kContinuity) {
+    gap.date_was_denied |= !ClocksAgree(earlier_ms, 0);
+  } else if (earlier_ms > gap.earlier_date_ms.value_or(0)) {
+    gap.earlier_date_ms = earlier_ms;
+  }
+  return gap;
+}
+
 LogClock::Timing LogClock::Wanted() const {
   const Term& term = TimedTerm();
   Timing timing{SureLead(), site().DateLeadMs(), term.gaps};
@@ -151,9 +152,11 @@ LogClock::Timing LogClock::Wanted() const {
         gap.ahead_of_date_ms += timing.AheadOfDate() - term.AheadOfDate();
       }
     } else if (!LeadOf(term.spell())) {
-      Gap gap = GapAfter(term, entries_.end().time_ms, directory_.state().leads, site());
-      gap.seen_ms = site().Latest() + timing.lead_ms - gap.at_ms;
-      timing.gaps.Add(gap, next_spell_, directory_.state().settings.level);
+      Gap gap = GapAfter(term, entries_.end().time_ms);
+      if (level() < FormatLevel::kContinuity) {
+        gap.seen_ms = site().Latest() + timing.lead_ms - gap.at_ms;
+      }
+      timing.gaps.Add(gap, next_spell_, level());
     }
     // Nothing bounds how far the time goes back here, so what other sites know of it must not
     // count.
@@ -165,16 +168,26 @@ LogClock::Timing LogClock::Wanted() const {
       std::max(reached_ms_, entries_.end().time_ms) - site().Latest() - timing.lead_ms;
   if (behind_ms > kClockToleranceMs) timing.lead_ms += behind_ms;
   KeepDate(term, timing);
+  NoteOtherDates(timing.gaps);
+  ApplyBound(timing.gaps);
   Measure(timing);
-  // A peer that is promoted would end a gap by its own date. Each change begins a term, so a denial
-  // outlasts the noise.
-  const int64_t margin_ms = term.gaps.date_is_denied ? kDateNoiseMs : 0;
-  // A term does not say who denied it, and that peer may be silent.
-  const bool has_same_peers = timing.gaps.spell == term.gaps.spell ||
-                              (!fork && term.era == directory_.state().settings.era);
-  const bool stands = term.gaps.date_is_denied && has_same_peers && !DoAllPeersAgree();
-  timing.gaps.date_is_denied = stands || IsDateDenied() || APeerDeniesDate(site(), margin_ms);
   return timing;
+}
+
+// Each change begins a term, so small ones are left out.
+void LogClock::NoteOtherDates(Gaps& gaps) const {
+  const MsRange ahead = site().ClocksAheadOfDate();
+  if (level() < FormatLevel::kContinuity) {
+    const int64_t margin_ms = gaps.date_is_denied ? kDateNoiseMs : 0;
+    gaps.date_is_denied = !ClocksAgree(std::max(ahead.most_ms, -ahead.least_ms) + margin_ms, 0);
+    return;
+  }
+  gaps.date_is_denied = false;
+  gaps.date_lag_ms.reset();
+  const int64_t earlier_ms = -ahead.least_ms;
+  if (ClocksAgree(earlier_ms, gaps.earlier_date_ms.value_or(0))) return;
+  gaps.earlier_date_ms = earlier_ms;
+  if (ClocksAgree(earlier_ms, 0)) gaps.earlier_date_ms.reset();
 }
 
 void LogClock::KeepDate(const Term& term, Timing& timing) const {
@@ -195,16 +208,17 @@ void LogClock::KeepDate(const Term& term, Timing& timing) const {
     return timing.gaps.date_lag_ms.reset();
   }
   timing.date_lead_ms = kept_ms;
-  if (lag_ms > timing.gaps.date_lag_ms.value_or(0) &&
-      directory_.state().settings.level >= FormatLevel::kSafeguards) {
+  if (lag_ms > timing.gaps.date_lag_ms.value_or(0) && level() == FormatLevel::kSafeguards) {
     timing.gaps.date_lag_ms = lag_ms;
   }
 }
 
+void LogClock::ApplyBound(Gaps& gaps) const {
+  if (bound_ && bound_->spell == gaps.spell) gaps.Bound(bound_->last, bound_->at_most_ms);
+}
+
 void LogClock::Measure(Timing& timing) const {
-  Gaps& gaps = timing.gaps;
-  if (settled_ && settled_->spell == gaps.spell) gaps.remembered = settled_->remembered;
-  gaps.Measure([&](SpellId spell) {
+  timing.gaps.Measure([&](SpellId spell) {
     const std::optional<int64_t> lead_ms = LeadOf(spell);
     return lead_ms ? std::optional(*lead_ms - timing.lead_ms) : std::nullopt;
   });
@@ -254,38 +268,19 @@ Task<> LogClock::Align() {
   }
 }
 
-bool LogClock::IsDateDenied() const {
-  const SiteTime own = site().Read();
-  return !ClocksAgree(own.machines_ms, own.civil_ms);
-}
-
-void LogClock::HearDateOf(const std::string& peer, const SiteTime& time) {
-  peers_over_steady_ms_[peer] = time.machines_ms - site().Steady();
-}
-
-// One that is paused counts only if no other has been heard.
-bool LogClock::DoAllPeersAgree() const {
-  return std::ranges::all_of(directory_.state().settings.peers, [this](const Peer& peer) {
-    if (peer.paused) return site().Peer().has_value();
-    const auto heard = peers_over_steady_ms_.find(peer.name);
-    return heard != peers_over_steady_ms_.end() && ClocksAgree(heard->second, site().DateLeadMs());
-  });
-}
-
-int64_t LogClock::DateBehindMs() const {
-  const SiteTime own = site().Read();
-  const WallMs peers_ms = own.civil_ms + site().PeersAheadOfDate().most_ms;
-  const WallMs latest_ms = std::max({own.civil_ms, own.machines_ms, peers_ms});
-  return ClocksAgree(latest_ms, own.civil_ms) ? 0 : latest_ms - own.civil_ms;
+std::optional<int64_t> LogClock::LaterDateMs() const {
+  if (site().awaits_ntp()) return std::nullopt;
+  return site().ClocksAheadOfDate().most_ms;
 }
 
 LogTime LogClock::TimeForBatch() {
   LogTime time(Tick());
   time.ahead_of_date_ms = NextTerm().AheadOfDate();
   time.gaps = NextTerm().gaps;
-  time.date_is_denied = IsDateDenied();
-  time.date_behind_ms = DateBehindMs();
-  time.level = directory_.state().settings.level;
+  const SiteTime own = site().Read();
+  time.clocks_have_stepped = !ClocksAgree(own.machines_ms, own.civil_ms);
+  time.later_date_ms = LaterDateMs();
+  time.level = level();
   return time;
 }
 
@@ -295,13 +290,13 @@ LogTime LogClock::TimeForRead(Position position, WallMs now_ms, bool is_primary)
   time.ahead_of_date_ms = term.AheadOfDate();
   time.gaps = term.gaps;
   time.doubts = is_primary;
-  time.level = directory_.state().settings.level;
+  time.level = level();
   if (!is_primary) return time;
   const Timing timing = Wanted();
   time.ahead_of_date_ms = timing.AheadOfDate();
-  time.date_behind_ms = DateBehindMs();
+  time.later_date_ms = LaterDateMs();
   if (timing.gaps.count() > term.gaps.count()) {
-    time.gaps.Add(GapAfter(term, now_ms, directory_.state().leads, site()), timing.gaps.spell);
+    time.gaps.Add(GapAfter(term, now_ms), timing.gaps.spell);
   }
   return time;
 }
@@ -372,41 +367,30 @@ void LogClock::Hear(Lead least, std::optional<int64_t> slack_ms) {
   }
 }
 
-bool LogClock::HasInheritedOpenGap(const Gaps& gaps) const {
-  const DirectoryState& state = directory_.state();
-  const auto open =
-      std::ranges::find_if(gaps.remembered, [](const Gap& gap) { return !gap.length_ms; });
-  return state.fork && gaps.forgotten + (open - gaps.remembered.begin()) <
-                           state.history.TimesAt(state.fork->position).gaps.count();
+uint32_t LogClock::Bound(uint32_t last, int64_t at_most_ms) {
+  if (level() < FormatLevel::kContinuity) {
+    Fail(
+        Fault::kRefused,
+        "the cluster's level cannot store a bound on an outage yet; run `harbor upgrade finalize`");
+  }
+  Gaps gaps = Wanted().gaps;
+  const uint32_t bounded = gaps.Bound(last, at_most_ms);
+  if (bounded > 0) bound_ = {gaps.spell, last, at_most_ms};
+  return bounded;
 }
 
-void LogClock::Settle(SpellId spell, std::optional<int64_t> total_ms) {
-  Timing timing = Wanted();
-  if (timing.gaps.spell != spell) Fail(Fault::kRefused, "there has been another outage meanwhile");
-  // The machines are polled once a second, so this one's own clock may be the first to tell.
-  if (!total_ms && (IsDateDenied() || !ClocksAgree(WallNow(), site().Civil()))) {
-    Fail(Fault::kRefused,
-         "the cluster's date differs from its machines' clocks, so it cannot tell the length; wait "
-         "until `harbor status` names no clock, or give the length with --outage");
-  }
-  if (!total_ms && APeerDeniesDate(site())) {
-    Fail(Fault::kRefused,
-         "the cluster's date differs from another site's clocks, so it cannot tell the length; "
-         "correct the clocks, or give the length with --outage");
-  }
-  if (!total_ms && HasInheritedOpenGap(timing.gaps)) {
-    Fail(Fault::kRefused,
-         "the outage came before the branch's moment, and nothing confirms the date of that; give "
-         "the length with --outage");
-  }
-  total_ms ? timing.gaps.SettleAs(*total_ms) : timing.gaps.SettleByDates(timing.AheadOfDate());
-  settled_ = std::move(timing.gaps);
+bool LogClock::AwaitsEntryWithBound() const {
+  Gaps gaps = LastTerm().gaps;
+  ApplyBound(gaps);
+  return AwaitsEntryOfNewSpell() || gaps != LastTerm().gaps;
 }
 
 std::optional<OpenGaps> LogClock::Unmeasured() const {
-  if (!AwaitsEntryOfNewSpell()) return LastTerm().gaps.Unmeasured(LastTerm().AheadOfDate());
+  if (!AwaitsEntryOfNewSpell()) {
+    return LastTerm().gaps.Unmeasured({LastTerm().AheadOfDate(), LaterDateMs()});
+  }
   const Timing timing = Wanted();
-  return timing.gaps.Unmeasured(timing.AheadOfDate());
+  return timing.gaps.Unmeasured({timing.AheadOfDate(), LaterDateMs()});
 }
 
 bool LogClock::AwaitsEntryOfNewSpell() const {
@@ -414,7 +398,7 @@ bool LogClock::AwaitsEntryOfNewSpell() const {
 }
 
 bool LogClock::HasMeasured() const {
-  return TimedTerm().gaps.Unmeasured(0) && Wanted().gaps != TimedTerm().gaps;
+  return TimedTerm().gaps.HasOpen() && Wanted().gaps != TimedTerm().gaps;
 }
 
 }  // namespace harbor

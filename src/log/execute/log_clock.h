@@ -47,15 +47,14 @@ class LogClock {
   // The leads that are valid here, to be told to peers. That of the present spell comes last.
   std::vector<Lead> KnownLeads() const;
   void NoteSourcesSpell(SpellId spell) { sources_spell_ = spell; }
-  // Notes a peer's times as of now.
-  void HearDateOf(const std::string& peer, const SiteTime& time);
   // As Leads::Hear, over this cluster's steady time.
   void Hear(Lead least, std::optional<int64_t> slack_ms);
-  // Takes an operator's word for the open gaps: their total, or else the dates. Throws kRefused.
-  void Settle(SpellId spell, std::optional<int64_t> total_ms);
+  // As Gaps::Bound, for the next batch to record. Throws kRefused until the level allows that.
+  uint32_t Bound(uint32_t last, int64_t at_most_ms);
+  // Whether the last entry's term lacks what Bound was last given.
+  bool AwaitsEntryWithBound() const;
   // For a primary. As of the last entry, or of the next if that is the first of a spell.
   std::optional<OpenGaps> Unmeasured() const;
-  bool AwaitsEntryOfNewSpell() const;
   // Whether the next batch would record the length of a gap.
   bool HasMeasured() const;
 
@@ -75,8 +74,15 @@ class LogClock {
 
     int64_t AheadOfDate() const { return lead_ms - date_lead_ms; }
   };
+  // An operator's word. It is void in another spell, where the last gaps may be others.
+  struct GivenBound {
+    SpellId spell{};
+    uint32_t last = 0;
+    int64_t at_most_ms = 0;
+  };
 
   const ClusterClock& site() const { return context_.cluster.clock(); }
+  FormatLevel level() const { return directory_.state().settings.level; }
   const Term& LastTerm() const { return directory_.state().history.TimesAt(entries_.last()); }
   const Term& NextTerm() const { return directory_.state().history.TimesAt(entries_.last() + 1); }
   const Term& TimedTerm() const;
@@ -89,13 +95,14 @@ class LogClock {
   WallMs LeastTime() const;
   WallMs TimeByDate() const;
   WallMs LikelyNow() const;
-  bool IsDateDenied() const;
-  bool DoAllPeersAgree() const;
-  int64_t DateBehindMs() const;
+  std::optional<int64_t> LaterDateMs() const;
+  Gap GapAfter(const Term& term, WallMs at_ms) const;
   Instant EndSeenAt() const;
   Timing Wanted() const;
   void KeepDate(const Term& term, Timing& timing) const;
-  bool HasInheritedOpenGap(const Gaps& gaps) const;
+  void NoteOtherDates(Gaps& gaps) const;
+  void ApplyBound(Gaps& gaps) const;
+  bool AwaitsEntryOfNewSpell() const;
   void Measure(Timing& timing) const;
 
   LogContext& context_;
@@ -103,10 +110,9 @@ class LogClock {
   LogEntries& entries_;
   Leads leads_;
   std::optional<SpellId> sources_spell_;
-  std::map<std::string, int64_t> peers_over_steady_ms_;  // Their machines' dates, when last heard.
   DriftMeter drift_;
   std::optional<Future<>> storing_;
-  std::optional<Gaps> settled_;  // As an operator left them.
+  std::optional<GivenBound> bound_;
   SpellId next_spell_;
   TermId aligned_term_{};
   // Held while a term is being committed. No read may then run ahead of it by a lead that is news.

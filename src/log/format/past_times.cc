@@ -33,8 +33,7 @@ LogMoment MomentOfAge(const Gaps& gaps, WallMs now_ms, int64_t age_ms) {
   }
   if (is_known && gaps.forgotten == 0) return {time_ms};
   Fail(Fault::kRefused,
-       "that age is ambiguous, since nothing has measured an outage that it spans; give a date, or "
-       "run `harbor settle-outage` on the primary");
+       "that age is ambiguous, since nothing has measured an outage that it spans; give a date");
 }
 
 bool AreOneMoment(std::span<const LogCut> cuts) {

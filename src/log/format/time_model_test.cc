@@ -18,6 +18,7 @@ using enum LogTime::Fate;
 struct Faults {
   bool peers_fail = false;  // They lose power, or are out of reach.
   bool dates_are_wrong = false;
+  bool operator_guesses = false;
 };
 
 class TimeModel {
@@ -38,8 +39,8 @@ class TimeModel {
     OneIn(2) ? HandTo(AnyPeer(), /*boots=*/false) : HandTo(*primary_, /*boots=*/true);
     CheckKeys();
     TellPeers();
-    EXPECT_TRUE(faults_.peers_fail || !term().gaps.Unmeasured(0));
-    if (!faults_.dates_are_wrong && OneIn(8)) term().gaps.SettleByDates(Time().ahead_of_date_ms);
+    EXPECT_TRUE(faults_.peers_fail || !term().gaps.HasOpen());
+    if (faults_.operator_guesses && OneIn(4)) term().gaps.Bound(1 + random_() % 3, Span() - 1);
     CheckKeys();
   }
 
@@ -137,14 +138,15 @@ class TimeModel {
       const int64_t age_ms = true_ms_ - key.true_ms;
       const int64_t delays_ms = delays_ms_ - key.delays_before_ms;
       ASSERT_NE(fate_of(age_ms + 1), kExpired) << "early";
-      if (faults_.dates_are_wrong && (faults_.peers_fail || time.gaps.Unmeasured(0))) continue;
+      if (faults_.operator_guesses) continue;
+      if (faults_.dates_are_wrong && (faults_.peers_fail || time.gaps.HasOpen())) continue;
       ASSERT_NE(fate_of(age_ms - delays_ms), kLive) << "late";
       const int64_t stamps_age_ms = time.Date() - DateOfStamp(key.stamp, time) - key.first_age_ms;
       if (key.set_at.gaps >= time.gaps.forgotten) {
-        ASSERT_EQ(fate_of(age_ms + 1), kLive);
+        ASSERT_EQ(fate_of(age_ms + kDateMarginMs + 1), kLive);
         ASSERT_EQ(stamps_age_ms, std::clamp(stamps_age_ms, age_ms - delays_ms, age_ms));
       }
-      if (faults_.peers_fail || time.gaps.Unmeasured(0)) continue;
+      if (faults_.peers_fail || time.gaps.HasOpen()) continue;
       ASSERT_EQ(fate_of(age_ms + 1), kLive);
       ASSERT_EQ(fate_of(age_ms - delays_ms), kExpired) << "in doubt, though all is measured";
     }
@@ -179,6 +181,9 @@ TEST(TimeModel, PeersThatStayUpKeepEveryKeyOnTime) { Play({}); }
 TEST(TimeModel, TheyDoSoWhateverTheDates) { Play({.dates_are_wrong = true}); }
 TEST(TimeModel, RightDatesServeNoKeyLate) { Play({.peers_fail = true}); }
 TEST(TimeModel, NothingExpiresAKeyEarly) { Play({.peers_fail = true, .dates_are_wrong = true}); }
+TEST(TimeModel, NorDoesAnOperator) {
+  Play({.peers_fail = true, .dates_are_wrong = true, .operator_guesses = true});
+}
 
 }  // namespace
 }  // namespace harbor

@@ -12,6 +12,7 @@ namespace {
 constexpr int64_t kLongestOutageMs = std::chrono::years(100) / std::chrono::milliseconds(1);
 
 bool IsOpen(const Gap& gap) { return !gap.length_ms; }
+bool HasBound(const Gap& gap) { return IsOpen(gap) && gap.at_most_ms; }
 
 // An open gap counts as 0.
 GapLength LengthOf(const Gap& gap) {
@@ -20,46 +21,78 @@ GapLength LengthOf(const Gap& gap) {
   return {sure_ms, gap.counted_ms + length_ms - sure_ms, gap.shared_ms};
 }
 
-void CheckLength(int64_t total_ms) {
-  if (total_ms < 0 || total_ms > kLongestOutageMs) {
-    Fail(Fault::kInvalid, "an outage must be between 0 and 100 years long");
+// Of gaps that are bounded together: by the first's bound if it has one, and else by the dates from
+// its start until `end`.
+Lapse OfRun(std::span<const Gap> run, PresentDate end) {
+  const Gap& first = run.front();
+  int64_t sure_ms = 0;
+  int64_t unsure_ms = 0;
+  for (const GapLength& length : run | std::views::transform(LengthOf)) {
+    sure_ms += length.sure_ms;
+    unsure_ms += length.unsure_ms;
   }
+  std::optional<int64_t> limit_ms;
+  if (HasBound(first)) limit_ms = *first.at_most_ms;
+  if (std::ranges::none_of(run, IsOpen)) limit_ms = sure_ms + first.shared_ms;
+  const auto bounded = [&](int64_t ms) {
+    return std::clamp(ms, sure_ms, limit_ms.value_or(INT64_MAX));
+  };
+
+  const int64_t by_date_ms = first.ahead_of_date_ms - end.ahead_of_date_ms;
+  Lapse lapse{sure_ms, bounded(by_date_ms), limit_ms};
+  if (end.later_date_ms && !first.date_was_denied && !HasBound(first)) {
+    const int64_t shown_ms = first.earlier_date_ms.value_or(0) + by_date_ms + *end.later_date_ms;
+    // Dates that show less time than has surely passed are wrong, and show nothing.
+    if (shown_ms >= sure_ms - kDateSlackMs) lapse.most_ms = bounded(shown_ms + kDateMarginMs);
+  }
+  if (lapse.most_ms) *lapse.most_ms += unsure_ms;
+  return lapse;
+}
+
+// The dates between gaps may have been wrong, so as few are used as can be. A run begins only where
+// a length is missing, and goes on to the present, unless an operator's bound comes first.
+Lapse OfGaps(std::span<const Gap> gaps, PresentDate present) {
+  Lapse sum;
+  for (auto begin = gaps.begin(); begin != gaps.end();) {
+    const bool lacks_share = begin == gaps.begin() && begin->shared_ms > 0;
+    const bool needs_dates = lacks_share || (IsOpen(*begin) && !HasBound(*begin));
+    const auto end = needs_dates ? std::find_if(begin, gaps.end(), HasBound) : begin + 1;
+    Lapse part;
+    if (needs_dates || IsOpen(*begin)) {
+      part = OfRun({begin, end}, end == gaps.end() ? present : PresentDate{end->ahead_of_date_ms});
+    } else {
+      const GapLength length = LengthOf(*begin);
+      part = {length.sure_ms, length.sure_ms, length.sure_ms + length.unsure_ms};
+    }
+    sum.least_ms += part.least_ms;
+    sum.likely_ms += part.likely_ms;
+    sum.most_ms =
+        sum.most_ms && part.most_ms ? std::optional(*sum.most_ms + *part.most_ms) : std::nullopt;
+    begin = end;
+  }
+  return sum;
+}
+
+// Of an open gap that is being forgotten. A margin for each would add up, and the dates' errors do
+// not, since one's end is the next one's start.
+int64_t LastBoundOf(const Gap& gap, const Gap& next) {
+  const int64_t earlier_ms = gap.earlier_date_ms.value_or(0) - next.earlier_date_ms.value_or(0);
+  const int64_t shown_ms =
+      gap.ahead_of_date_ms - next.ahead_of_date_ms + std::max<int64_t>(earlier_ms, 0);
+  return gap.at_most_ms.value_or(std::max<int64_t>(shown_ms, 0));
 }
 
 }  // namespace
 
-Lapse Gaps::Since(uint32_t passed, int64_t ahead_of_date_ms, int64_t date_behind_ms) const {
+Lapse Gaps::Since(uint32_t passed, PresentDate present) const {
   passed &= ~kUnfinishedBit;
   if (passed >= count()) return {};
   Lapse lapse =
-      RememberedSince(passed - std::min(passed, forgotten), ahead_of_date_ms, date_behind_ms);
+      OfGaps(std::span(remembered).subspan(passed - std::min(passed, forgotten)), present);
   const GapLength earlier = ForgottenSince(passed);
   lapse.least_ms += earlier.sure_ms;
   lapse.likely_ms += earlier.sure_ms + earlier.unsure_ms;
   if (lapse.most_ms) *lapse.most_ms += earlier.sure_ms + earlier.unsure_ms;
-  return lapse;
-}
-
-Lapse Gaps::RememberedSince(size_t first, int64_t ahead_of_date_ms, int64_t date_behind_ms) const {
-  const auto gaps = std::span(remembered).subspan(first);
-  if (gaps.empty()) return {};
-  int64_t sure_ms = 0;
-  int64_t unsure_ms = 0;
-  for (const GapLength& length : gaps | std::views::transform(LengthOf)) {
-    sure_ms += length.sure_ms;
-    unsure_ms += length.unsure_ms;
-  }
-  const int64_t by_date_ms = gaps.front().ahead_of_date_ms - ahead_of_date_ms;
-  const bool are_measured = std::ranges::none_of(gaps, IsOpen);
-  const int64_t limit_ms = are_measured ? sure_ms + gaps.front().shared_ms : INT64_MAX;
-  const auto bounded = [&](int64_t ms) { return std::max(std::min(ms, limit_ms), sure_ms); };
-  Lapse lapse{sure_ms, bounded(by_date_ms), std::nullopt};
-  // A date that shows less time than has surely passed is wrong, and shows nothing.
-  if (!gaps.front().date_was_denied && by_date_ms >= sure_ms - kDateSlackMs) {
-    lapse.most_ms = bounded(by_date_ms + date_behind_ms) + unsure_ms;
-  } else if (are_measured) {
-    lapse.most_ms = limit_ms + unsure_ms;
-  }
   return lapse;
 }
 
@@ -87,32 +120,35 @@ int64_t Gaps::MeasuredAfter(WallMs time_ms) const {
   return sum_ms;
 }
 
-std::optional<OpenGaps> Gaps::Unmeasured(int64_t ahead_of_date_ms) const {
+bool Gaps::HasOpen() const { return std::ranges::any_of(remembered, IsOpen); }
+
+std::optional<OpenGaps> Gaps::Unmeasured(PresentDate present) const {
   OpenGaps open{.spell = spell};
-  for (const Gap& gap : remembered) {
+  for (std::span<const Gap> rest = remembered; !rest.empty(); rest = rest.subspan(1)) {
+    const Gap& gap = rest.front();
     if (gap.length_ms) {
       if (open.count > 0) open.by_date_ms -= *gap.length_ms;
       continue;
     }
-    open.seen_ms = open.seen_ms.value_or(0) + gap.seen_ms;
     if (open.count++ == 0) {
       open.since_ms = gap.at_ms - gap.ahead_of_date_ms;
-      open.by_date_ms = gap.ahead_of_date_ms - ahead_of_date_ms;
+      open.by_date_ms = gap.ahead_of_date_ms - present.ahead_of_date_ms;
+    }
+    open.at_most_ms = gap.at_most_ms;
+    if (!open.unbounded && !HasBound(gap) && !OfGaps(rest, present).most_ms) {
+      open.unbounded = rest.size();
     }
   }
   return open.count > 0 ? std::optional(open) : std::nullopt;
 }
 
 void Gaps::Add(Gap gap, SpellId spell_after, FormatLevel level) {
-  const Lapse so_far = RememberedSince(0, gap.ahead_of_date_ms, 0);
+  const Lapse so_far = OfGaps(remembered, {gap.ahead_of_date_ms});
   remembered.push_back(gap);
   spell = spell_after;
   if (remembered.size() <= kMostRemembered) return;
   GapLength length = LengthOf(remembered[0]);
-  if (IsOpen(remembered[0])) {
-    length.unsure_ms +=
-        std::max<int64_t>(remembered[0].ahead_of_date_ms - remembered[1].ahead_of_date_ms, 0);
-  }
+  if (IsOpen(remembered[0])) length.unsure_ms += LastBoundOf(remembered[0], remembered[1]);
   if (so_far.most_ms)
     length.shared_ms = std::min(length.shared_ms, *so_far.most_ms - so_far.least_ms);
   forgotten_ms += length.sure_ms + length.unsure_ms;
@@ -126,31 +162,17 @@ void Gaps::Add(Gap gap, SpellId spell_after, FormatLevel level) {
   if (lengths.size() > kMostLengths) lengths.erase(lengths.begin());
 }
 
-// The dates between two gaps are not used. Nobody can say afterwards whether they were right.
-void Gaps::SettleByDates(int64_t ahead_of_date_ms) {
-  const int64_t total_ms = Unmeasured(ahead_of_date_ms).value_or(OpenGaps{}).by_date_ms;
-  if (total_ms < -kDateSlackMs) {
-    Fail(Fault::kRefused,
-         "the date went back across an outage, so it cannot tell the length; correct the "
-         "clocks, or give the length with --outage");
+uint32_t Gaps::Bound(uint32_t last, int64_t at_most_ms) {
+  if (at_most_ms < 0 || at_most_ms > kLongestOutageMs) {
+    Fail(Fault::kInvalid, "an outage must be between 0 and 100 years long");
   }
-  // The first one's writer may not have heard the site that denied the date at a later one.
-  const auto is_denied = [](const Gap& gap) { return IsOpen(gap) && gap.date_was_denied; };
-  if (std::ranges::any_of(remembered, is_denied)) {
-    Fail(Fault::kRefused,
-         "the cluster's date differed from its machines' or a peer's clocks when the outage began, "
-         "so it cannot tell the length; give the length with --outage and --force");
+  uint32_t bounded = 0;
+  for (Gap& gap : std::span(remembered).last(std::min<size_t>(last, remembered.size()))) {
+    if (!IsOpen(gap)) continue;
+    gap.at_most_ms = at_most_ms;
+    ++bounded;
   }
-  CheckLength(std::max<int64_t>(total_ms, 0));
-  GiveToOpen(0, total_ms);
-}
-
-void Gaps::SettleAs(int64_t total_ms) {
-  CheckLength(total_ms);
-  for (const Gap& gap : remembered) {
-    if (IsOpen(gap)) total_ms -= gap.seen_ms;
-  }
-  GiveToOpen(0, total_ms);
+  return bounded;
 }
 
 // Only against the present spell: the difference of two lower bounds could be too long.

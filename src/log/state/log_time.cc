@@ -15,22 +15,22 @@ WallMs EarlierBy(Deadline deadline, int64_t ms) {
 
 LogTime::Fate LogTime::Judge(Deadline deadline) const {
   if (deadline.never()) return Fate::kLive;
-  const Lapse lapse = gaps.Since(deadline.gaps, ahead_of_date_ms, date_behind_ms);
+  const Lapse lapse = gaps.Since(deadline.gaps, Present());
   if (deadline.at_ms <= now_ms + lapse.least_ms) return Fate::kExpired;
   const bool is_sure = lapse.most_ms && now_ms + *lapse.most_ms < deadline.at_ms;
   return is_sure || !doubts ? Fate::kLive : Fate::kInDoubt;
 }
 
 WallMs LogTime::SureEnd(Deadline deadline) const {
-  return EarlierBy(deadline, gaps.Since(deadline.gaps, ahead_of_date_ms).least_ms);
+  return EarlierBy(deadline, gaps.Since(deadline.gaps, Present()).least_ms);
 }
 
 WallMs LogTime::LikelyEnd(Deadline deadline) const {
-  return EarlierBy(deadline, gaps.Since(deadline.gaps, ahead_of_date_ms).likely_ms);
+  return EarlierBy(deadline, gaps.Since(deadline.gaps, Present()).likely_ms);
 }
 
 WallMs LogTime::EarliestEnd(Deadline deadline) const {
-  const Lapse lapse = gaps.Since(deadline.gaps, ahead_of_date_ms, date_behind_ms);
+  const Lapse lapse = gaps.Since(deadline.gaps, Present());
   return EarlierBy(deadline, lapse.most_ms.value_or(deadline.at_ms));
 }
 
@@ -53,7 +53,7 @@ WallMs LogTime::DateOf(Deadline deadline) const {
 void LogTime::RequireSureOfDate(WallMs date_ms) const {
   if (gaps.remembered.empty()) return;
   const Gap& gap = gaps.remembered.back();
-  if (now_ms >= gap.at_ms + kNewDateMs && !date_is_denied) return;
+  if (now_ms >= gap.at_ms + kNewDateMs && !clocks_have_stepped) return;
   const int64_t gained_ms = gap.ahead_of_date_ms - ahead_of_date_ms;
   if (gap.length_ms && std::abs(gained_ms - *gap.length_ms) <= kDateSlackMs) return;
   // That date has passed by the clocks from before the gap too.

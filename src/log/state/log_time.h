@@ -8,7 +8,7 @@ namespace harbor {
 // A moment of a log, and the rule by which keys expire at it. No I/O, and no clock.
 //
 // Invariant: a deadline has passed only by the log's time and the measured gaps, which monotonic
-// clocks or an operator vouch for. The date can put a key in doubt, but never expire it.
+// clocks vouch for. A date or an operator can put a key in doubt, but never expire it.
 struct LogTime {
   enum class Fate : uint8_t { kLive, kInDoubt, kExpired };
 
@@ -19,6 +19,7 @@ struct LogTime {
       : now_ms(time_ms) {}
 
   WallMs Date() const { return now_ms - ahead_of_date_ms; }
+  PresentDate Present() const { return {ahead_of_date_ms, later_date_ms}; }
   // The deadline at which the log's present time will be this.
   Deadline At(WallMs time_ms) const { return {time_ms, gaps.count()}; }
   Deadline After(int64_t life_ms) const { return At(now_ms + life_ms); }
@@ -42,9 +43,8 @@ struct LogTime {
   // A standby's time stands still with its log, so it is late in any case, and doubts nothing.
   bool doubts = true;
   // Most machines' clocks have left the date, which has not followed them yet.
-  bool date_is_denied = false;
-  // By how much those clocks, or another site's, are later than the date.
-  int64_t date_behind_ms = 0;
+  bool clocks_have_stepped = false;
+  std::optional<int64_t> later_date_ms = 0;  // As in PresentDate.
   FormatLevel level = FormatLevel::kNewest;
 };
 

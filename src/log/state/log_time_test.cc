@@ -32,6 +32,13 @@ struct Watched {
     time.gaps.remembered.at(index).length_ms = lengths_ms.at(time.gaps.forgotten + index);
   }
 
+  // As a peer does that heard only the spell before the first.
+  void MeasureTotal(int64_t total_ms) {
+    time.gaps.Measure(
+        [=](SpellId spell) { return spell == SpellId{} ? std::optional(total_ms) : std::nullopt; });
+  }
+  Lapse Since(uint32_t passed) const { return time.gaps.Since(passed, time.Present()); }
+
   LogTime time{1'000'000};
   WallMs true_ms = time.now_ms;
   std::vector<int64_t> lengths_ms;
@@ -54,12 +61,12 @@ TEST(LogTime, AnOlderKeyIsInDoubtFromItsDeadlineForTheLengthOfTheOutage) {
   log.Outage(10 * kMinute);
   const Deadline newer = log.time.After(6 * kMinute);
   EXPECT_EQ(log.time.LikelyEnd(older) - log.time.now_ms, 5 * kMinute);
-  log.Pass(5 * kMinute - 1);
+  log.Pass(5 * kMinute - kDateMarginMs - 1);
   EXPECT_EQ(log.time.Judge(older), kLive);
   log.Pass(1);
   EXPECT_EQ(log.time.Judge(older), kInDoubt);
   EXPECT_EQ(log.time.Judge(newer), kLive);
-  log.Pass(10 * kMinute - 1);
+  log.Pass(10 * kMinute + kDateMarginMs - 1);
   EXPECT_EQ(log.time.Judge(older), kInDoubt);
   EXPECT_EQ(log.time.Judge(newer), kExpired);
   log.Pass(1);
@@ -98,36 +105,105 @@ TEST(LogTime, ADateIsRefusedUntilAMeasureOrTwoMinutesSupportIt) {
   EXPECT_THROW(log.time.RequireSureOfDate(before_ms + 1), Error);
   log.Pass(LogTime::kNewDateMs);
   EXPECT_NO_THROW(log.time.RequireSureOfDate(log.time.Date()));
-  log.time.date_is_denied = true;
+  log.time.clocks_have_stepped = true;
   EXPECT_THROW(log.time.RequireSureOfDate(log.time.Date()), Error);
 }
 
-TEST(Gaps, AnOperatorSettlesThemByDatesOrByATotal) {
+TEST(Gaps, ATotalCountsOnlyForKeysThatAreOlderThanAllOfThem) {
   Watched log;
   const Deadline first = log.time.After(100 * kMinute);
   log.Outage(10 * kMinute);
   const Deadline second = log.time.After(100 * kMinute);
   log.Outage(20 * kMinute);
-  EXPECT_EQ(log.time.gaps.Unmeasured(log.time.ahead_of_date_ms).value().by_date_ms, 30 * kMinute);
+  EXPECT_EQ(log.time.gaps.Unmeasured(log.time.Present()).value().by_date_ms, 30 * kMinute);
 
-  LogTime by_dates = log.time;
-  EXPECT_THROW(by_dates.gaps.SettleByDates(by_dates.ahead_of_date_ms + 31 * kMinute), Error);
-  EXPECT_EQ(by_dates.gaps, log.time.gaps);
-  by_dates.gaps.SettleByDates(by_dates.ahead_of_date_ms);
-  EXPECT_EQ(by_dates.SureEnd(first) - by_dates.now_ms, 70 * kMinute);
-  EXPECT_EQ(by_dates.LikelyEnd(second) - by_dates.now_ms, 80 * kMinute);
-  by_dates.now_ms += 80 * kMinute - 1;
-  EXPECT_EQ(by_dates.Judge(second), kLive);
-  ++by_dates.now_ms;
-  EXPECT_EQ(by_dates.Judge(second), kInDoubt);
-  by_dates.now_ms += 20 * kMinute;
-  EXPECT_EQ(by_dates.Judge(second), kExpired);
-
-  EXPECT_THROW(log.time.gaps.SettleAs(-1), Error);
-  log.time.gaps.SettleAs(30 * kMinute);
-  EXPECT_FALSE(log.time.gaps.Unmeasured(0));
+  log.MeasureTotal(30 * kMinute);
+  EXPECT_FALSE(log.time.gaps.HasOpen());
   EXPECT_EQ(log.time.SureEnd(first) - log.time.now_ms, 70 * kMinute);
   EXPECT_EQ(log.time.SureEnd(second) - log.time.now_ms, 100 * kMinute);
+  EXPECT_EQ(log.time.LikelyEnd(second) - log.time.now_ms, 80 * kMinute);
+  log.Pass(80 * kMinute - kDateMarginMs - 1);
+  EXPECT_EQ(log.time.Judge(second), kLive);
+  log.Pass(1);
+  EXPECT_EQ(log.time.Judge(second), kInDoubt);
+  log.Pass(20 * kMinute + kDateMarginMs);
+  EXPECT_EQ(log.time.Judge(second), kExpired);
+}
+
+TEST(Gaps, AnOpenOneIsBoundedByTheWidestDatesOrByAnOperator) {
+  constexpr int64_t kNone = -1;
+  constexpr int64_t kMargin = kDateMarginMs;
+  struct Case {
+    Gap gap;  // It began ten minutes before the present date, unless that has stepped.
+    PresentDate present;
+    int64_t most_ms = 0;
+  };
+  const Case cases[] = {
+      {{}, {-10 * kMinute}, 10 * kMinute + kMargin},
+      {{}, {-10 * kMinute, kMinute}, 11 * kMinute + kMargin},
+      {{.earlier_date_ms = 2 * kMinute}, {-10 * kMinute, kMinute}, 13 * kMinute + kMargin},
+      {{}, {kMinute}, kNone},
+      {{}, {kMinute, 11 * kMinute}, 10 * kMinute + kMargin},
+      {{}, {-10 * kMinute, std::nullopt}, kNone},
+      {{.date_was_denied = true}, {-10 * kMinute}, kNone},
+      {{.date_was_denied = true, .at_most_ms = kMinute}, {-10 * kMinute}, kMinute},
+      {{.at_most_ms = 0}, {kMinute, std::nullopt}, 0},
+      {{.at_most_ms = 12 * kMinute}, {-10 * kMinute}, 12 * kMinute},
+  };
+  for (const Case& one : cases) {
+    SCOPED_TRACE(&one - cases);
+    const Gaps gaps{.remembered = {one.gap}};
+    EXPECT_EQ(gaps.Since(0, one.present).least_ms, 0);
+    EXPECT_EQ(gaps.Since(0, one.present).most_ms.value_or(kNone), one.most_ms);
+    EXPECT_EQ(gaps.Unmeasured(one.present).value().unbounded.has_value(), one.most_ms == kNone);
+  }
+}
+
+// Clients have seen keys expire by the length that 0.4.1's operator gave.
+TEST(Gaps, OneWithALengthKeepsItWhateverTheDatesAndTheOperatorSay) {
+  Gaps gaps{.remembered = {{.length_ms = kMinute, .date_was_denied = true}}};
+  EXPECT_EQ(gaps.Bound(1, 0), 0);
+  const Lapse lapse = gaps.Since(0, {60 * kMinute, std::nullopt});
+  EXPECT_EQ(lapse.least_ms, kMinute);
+  EXPECT_EQ(lapse.most_ms, kMinute);
+}
+
+TEST(Gaps, ABoundOnTheLastLeavesAnEarlierOneToItsDatesAndGivesWayToAMeasure) {
+  Watched log;
+  log.Outage(120 * kMinute);
+  log.Outage(10 * kMinute);
+  log.StepDate(-600 * kMinute);
+  EXPECT_EQ(log.time.gaps.Unmeasured(log.time.Present()).value().unbounded.value_or(0), 2);
+  EXPECT_THROW(log.time.gaps.Bound(1, -1), Error);
+  EXPECT_EQ(log.time.gaps.Bound(1, kMinute), 1);
+  EXPECT_EQ(log.Since(1).most_ms, kMinute);
+  EXPECT_EQ(log.Since(0).most_ms, 121 * kMinute + kDateMarginMs);
+  EXPECT_EQ(log.time.gaps.Bound(5, 3 * kMinute), 2);
+  EXPECT_EQ(log.Since(0).most_ms, 6 * kMinute);
+  EXPECT_EQ(log.Since(0).least_ms, 0);
+  log.Measure(1);
+  EXPECT_EQ(log.Since(1).most_ms, 10 * kMinute);
+}
+
+TEST(Gaps, AStepOfTheDateAfterAMeasuredOneDoesNotShortenTheNext) {
+  Watched log;
+  const Deadline token = log.time.After(6 * kMinute);
+  log.Outage(kMinute);
+  log.Measure(0);
+  log.StepDate(-8 * kMinute);
+  log.Outage(10 * kMinute);
+  EXPECT_EQ(log.time.Judge(token), kInDoubt);
+}
+
+TEST(Gaps, ABoundOutlastsTheMemoryOfItsGap) {
+  Watched log;
+  log.Outage(600 * kMinute);
+  log.time.gaps.Bound(1, kMinute);
+  while (log.time.gaps.forgotten == 0) {
+    log.Outage(0);
+  }
+  EXPECT_EQ(log.Since(0).most_ms, kMinute + kDateMarginMs);
+  EXPECT_EQ(log.Since(0).least_ms, 0);
 }
 
 TEST(Gaps, DatesThatWereBehindBetweenTwoExpireNothingEarly) {
@@ -137,7 +213,8 @@ TEST(Gaps, DatesThatWereBehindBetweenTwoExpireNothingEarly) {
   const Deadline lock = log.time.After(35 * kMinute);
   log.Outage(kMinute);
   log.StepDate(38 * kMinute);
-  log.time.gaps.SettleByDates(log.time.ahead_of_date_ms);
+  EXPECT_NE(log.time.Judge(lock), kExpired);
+  log.MeasureTotal(41 * kMinute);
   EXPECT_NE(log.time.Judge(lock), kExpired);
 }
 
@@ -148,7 +225,7 @@ TEST(Gaps, ATotalServesNoDeadKeyThatWasSetBetweenThem) {
   const Deadline lease = log.time.After(28 * kMinute);
   log.Outage(25 * kMinute);
   log.StepDate(60 * kMinute);
-  log.time.gaps.SettleAs(27 * kMinute);
+  log.MeasureTotal(27 * kMinute);
   EXPECT_EQ(log.time.Judge(token), kInDoubt);
   EXPECT_EQ(log.time.Judge(lease), kLive);
 }
@@ -190,7 +267,8 @@ TEST(LogTime, NoKeyExpiresEarlyByAnyDatesOrIsServedLateByRightOnes) {
         const LogTime::Fate fate = log.time.Judge(deadline);
         if (due_ms > log.true_ms) {
           ASSERT_NE(fate, kExpired) << seed;
-          if (!wrong_dates && deadline.gaps >= log.time.gaps.forgotten) ASSERT_EQ(fate, kLive);
+          if (wrong_dates || deadline.gaps < log.time.gaps.forgotten) continue;
+          if (due_ms > log.true_ms + kDateMarginMs) ASSERT_EQ(fate, kLive);
         } else if (!wrong_dates) {
           ASSERT_NE(fate, kLive) << seed;
         }
@@ -216,17 +294,18 @@ TEST(Gaps, StoreNoLengthsBelowTheirLevel) {
     gaps.Add({.length_ms = kMinute}, {}, FormatLevel::kCollections);
   }
   EXPECT_FALSE(gaps.forgotten_lengths);
-  const Lapse lapse = gaps.Since(0, 0);
+  const Lapse lapse = gaps.Since(0, {});
   EXPECT_EQ(lapse.most_ms, lapse.least_ms + kMinute);
 }
 
-TEST(Gaps, ThatWereSettledTogetherDoubtNoMoreOnceTheyAreForgotten) {
+TEST(Gaps, ThatWereMeasuredTogetherDoubtNoMoreOnceTheyAreForgotten) {
   Watched log;
   log.Outage(600 * kMinute);
   const Deadline lease = log.time.After(300 * kMinute);
   while (log.time.gaps.forgotten < 3) {
     log.Outage(kMinute);
-    log.time.gaps.SettleByDates(log.time.ahead_of_date_ms);
+    log.lengths_ms.size() == 2 ? log.MeasureTotal(601 * kMinute)
+                               : log.Measure(log.time.gaps.remembered.size() - 1);
     ASSERT_EQ(log.time.Judge(lease), kLive);
   }
 }
@@ -238,6 +317,29 @@ TEST(Stamps, BelowTheirLevelArePlainTimesThatKeepTheGivenDate) {
   const WallMs date_ms = log.time.Date() - 5 * kMinute;
   const WallMs stamp = StampOfDate(date_ms, log.time);
   EXPECT_EQ(stamp, log.time.now_ms - 5 * kMinute);
+  EXPECT_EQ(DateOfStamp(stamp, log.time), date_ms);
+}
+
+TEST(Stamps, CountTheGapsThatAreForgotten) {
+  Watched log;
+  const WallMs date_ms = log.time.Date();
+  const WallMs stamp = StampOfNow(log.time);
+  while (log.time.gaps.forgotten < 8) {
+    log.Pass(1);
+    log.Outage(kMinute);
+    log.Measure(log.time.gaps.remembered.size() - 1);
+  }
+  EXPECT_EQ(DateOfStamp(stamp, log.time), date_ms);
+}
+
+TEST(Stamps, ArePlainTimesBeforeFinalizingAndCountGapsAfterIt) {
+  Watched log;
+  log.time.level = FormatLevel::kSafeguards;
+  const WallMs date_ms = log.time.Date();
+  const WallMs stamp = StampOfNow(log.time);
+  EXPECT_EQ(stamp, log.time.now_ms);
+  log.time.level = FormatLevel::kNewest;
+  log.Outage(kMinute);
   EXPECT_EQ(DateOfStamp(stamp, log.time), date_ms);
 }
 

@@ -1,9 +1,9 @@
 #pragma once
 
-// A *stamp* stores when something happened, such as the delivery of a message. It is the log's time
-// of that moment, which also tells the gaps that came after it. But a client may name a moment
-// inside a gap. So a stamp that is dated back across one is a large negative number, which holds
-// the time and the count of gaps as a Deadline does. No I/O, and no clock.
+// A *stamp* stores when something happened, such as the delivery of a message. It is a large
+// negative number, which holds the log's time of that moment and the count of gaps, as a Deadline
+// does. Below FormatLevel::kContinuity it is the plain time, unless it is dated back across a gap.
+// That tells only which of the remembered gaps came after it. No I/O, and no clock.
 //
 // Invariant: a stamp's age starts as what the client gave, and grows as a time to live shrinks.
 
@@ -13,6 +13,7 @@ namespace harbor {
 
 // Below FormatLevel::kSafeguards, a stamp means what it does to 0.4.0, which counts no gap.
 WallMs StampOfDate(WallMs date_ms, const LogTime& time);
+inline WallMs StampOfNow(const LogTime& time) { return StampOfDate(time.Date(), time); }
 WallMs DateOfStamp(WallMs stamp, const LogTime& time);
 
 }  // namespace harbor

@@ -32,7 +32,8 @@ constexpr Duration kQuickTripWait = 15s;
 
 }  // namespace
 
-void ClockComparison::HearSink(const std::string& name, const SinkTime& sink, Instant asked_at) {
+void ClockComparison::HearSink(const std::string& /*name*/, const SinkTime& sink,
+                               Instant asked_at) {
   ClusterClock& clock = open_log_.context.cluster.clock();
   if (!clock.agreed() || !Plausible(sink.site) || !Plausible(sink.leads) ||
       !Plausible(sink.error_ms) || sink.error_ms < 0) {
@@ -60,7 +61,6 @@ void ClockComparison::HearSink(const std::string& name, const SinkTime& sink, In
       sink.site.Plus(on_arrival_ms - std::midpoint(ahead_->least_ms, ahead_->most_ms));
   clock.HearPeer(now);
   LogClock& log = open_log_.executor.clock();
-  log.HearDateOf(name, now);
   // A gap is measured only once, so it waits for a quick trip, unless the link has none.
   if (ahead_->most_ms - ahead_->least_ms > kQuickTripMs && Now() < ahead_->since + kQuickTripWait)
     return;

@@ -88,8 +88,19 @@ struct FindPositionBefore {
   HARBOR_FIELDS(log, time_ms);
 };
 
-// Records an operator's word for the length of the gaps that nothing has measured: their total, or
-// else what the dates show. kRefused if the log has had another gap since that spell.
+// As Gaps::Bound. Answers how many gaps that bounded, once it is committed. kRefused below
+// FormatLevel::kContinuity.
+struct BoundGaps {
+  static constexpr std::string_view kMethod = "log.bound_gaps";
+  using Reply = uint32_t;
+
+  LogId log{};
+  uint32_t last = 0;
+  int64_t at_most_ms = 0;
+  HARBOR_FIELDS(log, last, at_most_ms);
+};
+
+// What 0.4.1's `settle-outage` sends. Always kRefused, since it could expire keys early.
 struct SettleGaps {
   static constexpr std::string_view kMethod = "log.settle_gaps";
   using Reply = Empty;

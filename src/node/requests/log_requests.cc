@@ -282,15 +282,24 @@ Task<Position> FindPosition(OpenLog& open_log, FindPositionBefore request) {
   co_return co_await open_log.entries.LastBefore(request.time_ms);
 }
 
-Task<Empty> Settle(OpenLog& open_log, SettleGaps request) {
+Task<uint32_t> Bound(OpenLog& open_log, BoundGaps request) {
+  // Until then the log cannot tell that there was an outage.
+  co_await open_log.context.cluster.clock().AwaitAgreed();
   if (!open_log.executor.Beat()) Fail(Fault::kRefused, "log {} takes no writes", Raw(request.log));
   LogClock& clock = open_log.executor.clock();
-  clock.Settle(request.spell, request.outage_ms);
-  while (clock.AwaitsEntryOfNewSpell() || clock.Unmeasured()) {
+  const uint32_t bounded = clock.Bound(request.last, request.at_most_ms);
+  while (bounded > 0 && clock.AwaitsEntryWithBound()) {
     if (!co_await open_log.entries.grew().WaitFor(5s)) {
-      Fail(Fault::kUnavailable, "the log cannot commit; see 'harbor status'");
+      Fail(Fault::kUnavailable,
+           "log {} cannot commit, and may record the bound later; see 'harbor status'",
+           Raw(request.log));
     }
   }
+  co_return bounded;
+}
+
+Task<Empty> RefuseToSettle(SettleGaps /*request*/) {
+  Fail(Fault::kRefused, "outages are no longer settled; see `harbor outage --help` in 0.5.0");
   co_return {};
 }
 
@@ -367,10 +376,11 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   server.Handle<ScrubLog>([&host](ScrubLog request) { return OnScrub(host, request); });
   server.Handle<CheckpointLog>(
       [&host](CheckpointLog request) { return OnCheckpoint(host, request); });
+  server.Handle<SettleGaps>(RefuseToSettle);
   HandleInLog(server, host, ReadEntries);
   HandleInLog(server, host, Describe);
   HandleInLog(server, host, FindPosition);
-  HandleInLog(server, host, Settle);
+  HandleInLog(server, host, Bound);
   HandleInLog(server, host, Rewind);
   HandleInLog(server, host, ListRowsOf);
   HandleInLog(server, host, PinToLend);

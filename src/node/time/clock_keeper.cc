@@ -104,8 +104,12 @@ bool AreClose(const SteadyFix& one, const SteadyFix& other) {
 }  // namespace
 
 ClockKeeper::ClockKeeper(Cluster& cluster, RpcServer& server, std::shared_ptr<Disk> disk,
-                         std::string boot)
-    : cluster_(cluster), clock_(cluster.clock()), disk_(std::move(disk)), boot_(std::move(boot)) {
+                         std::string boot, std::function<bool()> is_synchronized)
+    : cluster_(cluster),
+      clock_(cluster.clock()),
+      disk_(std::move(disk)),
+      boot_(std::move(boot)),
+      ntp_(disk_, boot_, std::move(is_synchronized)) {
   // No lead is valid under this base.
   Take({.base = {.id = NewClockId()}, .fix = FixByMachines(clock_, 0, 0)}, Basis::kMachine);
   scope_.Spawn(Run(server));
@@ -155,6 +159,13 @@ int64_t ClockKeeper::MachineAheadMs(const Sample& sample) const {
 void ClockKeeper::NoteMachines(const Poll& poll) {
   const int64_t most_ms = MostMachines(poll, clock_.DateLeadMs());
   clock_.SetMachinesAhead({most_ms - bounds().width() / 1ms, most_ms});
+  NoteNtp(poll);
+}
+
+// Half of the votes can keep MostMachines where it was.
+void ClockKeeper::NoteNtp(const Poll& poll) {
+  const size_t awaiting = std::ranges::count_if(poll, &Sample::awaits_ntp);
+  clock_.SetAwaitsNtp(2 * awaiting >= poll.size());
 }
 
 // Of two in the middle, the nearer to `in_a_tie`: half of the votes move nothing.
@@ -178,11 +189,13 @@ ClockKeeper::Sample ClockKeeper::Middle(Poll poll) const {
 Task<> ClockKeeper::Run(RpcServer& server) {
   // Without the file, the node merely knows less.
   std::ignore = co_await Try(Recall());
+  co_await ntp_.Recall();
   server.Handle<ReadClock>([this](ReadClock) { return Answer(); });
   co_await Agree();
   scope_.Spawn(KeepInStep());
   while (true) {
     scope_.Spawn(Remember());
+    scope_.Spawn(ntp_.Remember());
     NoteStage("clock_error", clock_.Error());
     co_await SleepUntil(NextTick(kRound));
     CheckAgainst(co_await AskOthers(kVotes - 1));
@@ -200,6 +213,7 @@ Task<> ClockKeeper::Agree() {
     const bool seems_booted = has_past_ && IsEnough(poll) && has_only_machines(poll);
     if (seems_booted && poll.size() < Voters()) poll = co_await AskOthers(kAskedAtBoot);
     const bool enough = IsEnough(poll);
+    NoteNtp(poll);
     if (has_only_machines(poll)) {
       const int64_t machines_ms = MostMachines(poll, std::numeric_limits<int64_t>::min());
       Take({.base = clock_.base(),
@@ -212,6 +226,7 @@ Task<> ClockKeeper::Agree() {
       const Sample best = Middle(OfBestClock(poll));
       Take(best, enough ? Basis::kAgreement : best.basis);
       // The settings leave out steps of under a second.
+      if (best.date_lead_ms) clock_.SetDateLead(*best.date_lead_ms);
       if (enough) NoteMachines(poll);
     }
     if (clock_.agreed()) co_return;
@@ -312,6 +327,8 @@ Task<> ClockKeeper::Remember() {
 }
 
 Task<ClockReading> ClockKeeper::Answer() {
+  // Asked first, so that it never vouches for a reading from before the clock was set.
+  const bool awaits_ntp = ntp_.Awaits();
   co_return ClockReading{basis_,
                          clock_.base(),
                          clock_.FineSteady() / 1us,
@@ -320,7 +337,9 @@ Task<ClockReading> ClockKeeper::Answer() {
                          Holder(),
                          VouchedChart(),
                          Now().time_since_epoch() / 1us,
-                         defers_};
+                         defers_,
+                         awaits_ntp,
+                         clock_.DateLeadMs()};
 }
 
 // The other node read its clocks at some moment of the call. If that allows its machine's clock to
@@ -344,7 +363,9 @@ Task<ClockKeeper::Sample> ClockKeeper::Ask(NodeId node) {
                    read.chart.SeenFrom(most_ahead - trip - kRounding, most_ahead + kRounding),
                    OverMonotonic(machine_ms),
                    read.holder,
-                   read.defers};
+                   read.defers,
+                   read.awaits_ntp.value_or(false),
+                   read.date_lead_ms};
 }
 
 // Asks the next nodes in id order, as the detector does, so that few connections are added.
@@ -371,8 +392,14 @@ Task<ClockKeeper::Poll> ClockKeeper::AskOthers(size_t count, bool hurry) {
     // A silent node must not hold up one that is starting.
     if (hurry && poll.size() == 2) deadline = Now() + kRetry;
   }
-  poll.push_back(
-      {basis_, clock_.base(), clock_.fix(), clock_.chart(), OverMonotonic(WallNow()), Holder()});
+  const bool awaits_ntp = ntp_.Awaits();
+  poll.push_back({.basis = basis_,
+                  .base = clock_.base(),
+                  .fix = clock_.fix(),
+                  .chart = clock_.chart(),
+                  .machine = OverMonotonic(WallNow()),
+                  .holder = Holder(),
+                  .awaits_ntp = awaits_ntp});
   co_return poll;
 }
 

@@ -4,6 +4,7 @@
 #include "core/runtime/disk.h"
 #include "core/runtime/scope.h"
 #include "core/runtime/signal.h"
+#include "node/time/ntp_watch.h"
 
 namespace harbor {
 
@@ -20,7 +21,10 @@ struct ClockReading {
   RulerChart chart;
   int64_t monotonic_us = 0;  // The chart is in terms of this clock.
   bool defers = false;       // It has no ruler, and knows the time too poorly to be one.
-  HARBOR_FIELDS(basis, base, steady_us, error_us, machine_ms, holder, chart, monotonic_us, defers);
+  Added<bool> awaits_ntp;
+  Added<int64_t> date_lead_ms;
+  HARBOR_FIELDS(basis, base, steady_us, error_us, machine_ms, holder, chart, monotonic_us, defers,
+                awaits_ntp, date_lead_ms);
 };
 
 struct ReadClock {
@@ -40,8 +44,9 @@ struct ReadClock {
 // Machines' wall clocks change the date, and never steady time.
 class ClockKeeper {
  public:
-  // `boot` names this run of the machine's monotonic clock.
-  ClockKeeper(Cluster& cluster, RpcServer& server, std::shared_ptr<Disk> disk, std::string boot);
+  // `boot` names this run of the machine's monotonic clock. `is_synchronized` is for NtpWatch.
+  ClockKeeper(Cluster& cluster, RpcServer& server, std::shared_ptr<Disk> disk, std::string boot,
+              std::function<bool()> is_synchronized);
 
  private:
   // A node's clocks, as this one has read them.
@@ -53,6 +58,8 @@ class ClockKeeper {
     Duration machine{};  // Its wall clock less this machine's monotonic time.
     NodeId holder{};
     bool defers = false;
+    bool awaits_ntp = false;
+    std::optional<int64_t> date_lead_ms;
   };
   // This node's own comes last.
   using Poll = std::vector<Sample>;
@@ -61,6 +68,7 @@ class ClockKeeper {
   int64_t MachineAheadMs(const Sample& sample) const;
   int64_t MostMachines(const Poll& poll, int64_t in_a_tie) const;
   void NoteMachines(const Poll& poll);
+  void NoteNtp(const Poll& poll);
   Sample Middle(Poll poll) const;
 
   Task<> Run(RpcServer& server);
@@ -96,6 +104,7 @@ class ClockKeeper {
   ClusterClock& clock_;
   const std::shared_ptr<Disk> disk_;
   const std::string boot_;
+  NtpWatch ntp_;
   const bool has_past_ = cluster_.settings().generation > 0 ||
                          cluster_.view().OwnerOf(LogId{0}).node != NodeId{};
   ClockReading::Basis basis_ = ClockReading::Basis::kMachine;

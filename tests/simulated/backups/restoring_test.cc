@@ -124,8 +124,9 @@ TEST(RestoringBackups, AStandbyThatHasLostItsSourceComesBackWithAllThatItHad) {
   run.ExpectRestored(written);
 }
 
-TEST(RestoringBackups, DeadlinesThatHaveComeSinceAwaitTheOperatorsWord) {
-  for (const bool by_dates : {true, false}) {
+TEST(RestoringBackups,
+     DeadlinesThatHaveComeSinceGiveErrorsForTheTimeThatTheyHadLeftUnlessTheOperatorKeepsThem) {
+  for (const bool keeps : {false, true}) {
     Backups run;
     run.SetFor(run.primary(), "gone", 1s);
     run.SetFor(run.primary(), "due", 1min);
@@ -137,8 +138,8 @@ TEST(RestoringBackups, DeadlinesThatHaveComeSinceAwaitTheOperatorsWord) {
     EXPECT_FALSE(run.Has(run.fresh(), "gone"));
     EXPECT_EQ(run.FateOf(run.fresh(), "due"), LogTime::Fate::kInDoubt);
     EXPECT_TRUE(run.Has(run.fresh(), "lasting"));
-    ASSERT_TRUE(run.SettleOutage(run.fresh(), by_dates ? std::nullopt : std::optional(0)).ok());
-    EXPECT_EQ(run.Has(run.fresh(), "due"), !by_dates);
+    if (keeps) ASSERT_TRUE(run.BoundOutage(run.fresh(), 0s).ok());
+    EXPECT_EQ(run.Serves(run.fresh(), "due"), keeps);
     run.RunFor(1min);
     EXPECT_FALSE(run.Has(run.fresh(), "due"));
     EXPECT_TRUE(run.Has(run.fresh(), "lasting"));
@@ -159,7 +160,7 @@ TEST(RestoringBackups, AKeyThatExpiredWhileThereWasNoPrimaryStaysExpired) {
   run.Must(run.BackUp());
   run.Must(run.Restore({{date_ms}}));
   EXPECT_TRUE(run.Has(run.fresh(), "session"));
-  ASSERT_TRUE(run.SettleOutage(run.fresh(), 0).ok());
+  ASSERT_TRUE(run.BoundOutage(run.fresh(), 0s).ok());
   EXPECT_FALSE(run.Has(run.fresh(), "token"));
 }
 

@@ -325,9 +325,13 @@ TEST(BootWithClocksBehind, ExpiresNothingEarlyAtARightBootThoughThePeerHasGoneAh
   // Nothing tells this from a right peer and an outage of two hours.
   EXPECT_TRUE(clocks.IsInDoubt(site, "lease"));
   EXPECT_TRUE(clocks.Keeps(site, "meanwhile"));
+  // Nor from a site whose own clocks were right on both sides of such an outage.
   clocks.Skew(clocks.dr(), {});
   clocks.RunFor(5s);
+  EXPECT_TRUE(clocks.IsInDoubt(site, "lease"));
+  ASSERT_TRUE(clocks.BoundOutage(site, 10s).ok());
   EXPECT_TRUE(clocks.Has(site, "lease"));
+  EXPECT_TRUE(clocks.Has(site, "meanwhile"));
 }
 
 // The two dates are as far apart after the boot as before it.
@@ -419,9 +423,10 @@ TEST_P(Jump, OfTheStandbyThatABootCorrectsExpiresTheRightKeysAtAPromotion) {
     EXPECT_FALSE(clocks.Try(dr, false, read).ok());
     clocks.RunFor(kNtpWait);
     EXPECT_FALSE(clocks.Has(dr, "token"));
-    // Nothing tells it that the boot has corrected its clocks, so the dates bound nothing.
-    EXPECT_EQ(clocks.FateOf(dr, "lease"), LogTime::Fate::kInDoubt);
-    ASSERT_TRUE(clocks.SettleOutage(dr, 0).ok());
+    // Nothing tells it that the boot has corrected its clocks, so those that were behind still
+    // count.
+    EXPECT_TRUE(clocks.Keeps(dr, "lease"));
+    ASSERT_TRUE(clocks.BoundOutage(dr, 0s).ok());
     EXPECT_TRUE(clocks.Has(dr, "lease"));
   }
 }
@@ -477,7 +482,8 @@ void ExpectTheLeaseToOutliveAPromotion(Clocks& clocks, Site& site, bool may_doub
   ASSERT_TRUE(clocks.Attempt(Operator(clocks).Promote(site, false)).ok());
   clocks.RunFor(kLongNtpWait);
   EXPECT_TRUE(may_doubt ? clocks.Keeps(site, "lease") : clocks.Has(site, "lease"));
-  if (clocks.Status(site).open_gaps) ASSERT_TRUE(clocks.SettleOutage(site, 0).ok());
+  if (clocks.Status(site).open_gaps)
+    ASSERT_TRUE(clocks.BoundOutage(site, 0s, Gaps::kMostRemembered).ok());
   EXPECT_TRUE(clocks.Has(site, "lease"));
 }
 

@@ -10,12 +10,17 @@
 namespace harbor::simulate {
 namespace {
 
+// What an operator gives to `harbor outage --at-most`.
+enum class Bounds : uint8_t { kNone, kTrue, kAny };
+
 // How clocks may be wrong.
 struct Errors {
   bool ahead = false;
   bool behind = false;
   bool while_running = false;
   bool for_good = false;  // Clocks that are ahead may stay so, though no right peer has seen them.
+  bool unset = false;     // Machines may boot from their last date, until NTP sets them.
+  Bounds bounds = Bounds::kNone;
 };
 
 constexpr Errors kAnyJumps{.ahead = true, .behind = true, .while_running = true};
@@ -56,6 +61,7 @@ class Story : public Clocks {
                          .frailty = dice_.OneOf({0.0, 0.6, 1.0, 1.0}),
                          .cuts = dice_.OneOf({0.0, 0.2, 0.8}),
                          .started_ms = WallNow()});
+      SetSynchronized(site, errors.unset);
     }
     if (dice_.Chance(0.4)) MakeTroubleRegional();
   }
@@ -77,6 +83,7 @@ class Story : public Clocks {
     } while (in_doubt_);
   }
   bool HasPromoted() const { return keys_at_promotion_ > 0; }
+  bool has_bounded() const { return has_bounded_; }
 
  private:
   struct Place {
@@ -89,6 +96,7 @@ class Story : public Clocks {
     bool is_cut_off = false;  // From the site before it.
     WallMs rewired_ms = 0;
     WallMs started_ms = 0;
+    Instant halted_at{};
     Duration skew{};
     Instant correct_at = kNever;
     // Of its present clocks: the keys before them, and what it held at the last look.
@@ -171,6 +179,7 @@ class Story : public Clocks {
     spdlog::info("story: {} {}", place.site->name(), loses_power ? "loses power" : "stops");
     Stop(*place.site, loses_power);
     place.is_up = false;
+    place.halted_at = Now();
     place.lost_power |= loses_power;
     place.ever_lost_power |= loses_power;
     if (loses_power) judge_.NotePowerLoss();
@@ -184,12 +193,35 @@ class Story : public Clocks {
     spdlog::info("story: {} starts", place.site->name());
     if (were_wrong_) judge_.ExcuseOutages();
     if (std::exchange(place.lost_power, false)) {
-      SetClocks(place, dice_.OneOf({Duration{}, place.skew, DrawSkew()}));
+      errors_.unset ? BootFromLastDate(place)
+                    : SetClocks(place, dice_.OneOf({Duration{}, place.skew, DrawSkew()}));
     }
     place.is_up = true;
     place.started_ms = WallNow();
     place.site->BootStopped();
     if (IsPrimary(place) && dice_.Chance(0.5)) WriteInFirstBatch(place);
+  }
+
+  void BootFromLastDate(Place& place) {
+    Skew(*place.site, place.skew -= Now() - place.halted_at);
+    spdlog::info("story: the clocks of {} are unset", place.site->name());
+    SetSynchronized(*place.site, false);
+    place.correct_at = Now() + dice_.Between(1s, 40s);
+    judge_.NoteUnsetClocks();
+  }
+
+  void MaybeBound(const Place& place) {
+    if (errors_.bounds == Bounds::kNone || !dice_.Chance(0.2)) return;
+    // No outage is longer than the story.
+    Duration at_most = world().elapsed();
+    if (errors_.bounds == Bounds::kAny) {
+      at_most = dice_.Between(0s, dice_.OneOf<Duration>({1ms, 1min, 48h}));
+      judge_.ExcuseOutages();
+    }
+    spdlog::info("story: the outage was at most {} ms", at_most / 1ms);
+    judge_.NoteBound();
+    Result<uint32_t> bounded = BoundOutage(*place.site, at_most, dice_.Between(1, 3));
+    has_bounded_ |= bounded.ok() && *bounded > 0;
   }
 
   Duration DrawSkew() {
@@ -220,6 +252,10 @@ class Story : public Clocks {
   void CorrectClocks(Place& place) {
     if (Now() < place.correct_at) return;
     place.correct_at = kNever;
+    if (errors_.unset) {
+      SetClocks(place, {});
+      return SetSynchronized(*place.site, true);
+    }
     const bool may_stay = errors_.for_good || place.skew < 0s || place.met_right_peer;
     if (!may_stay || dice_.Chance(0.5)) SetClocks(place, {});
   }
@@ -287,6 +323,7 @@ class Story : public Clocks {
         CorrectClocks(place);
         if (!place.is_up) continue;
         if (IsPrimary(place)) WriteKey(place);
+        if (IsPrimary(place)) MaybeBound(place);
         Look(place);
       }
     }
@@ -311,8 +348,7 @@ class Story : public Clocks {
 
   // Whether the log has a new gap, which a peer may yet measure.
   static bool AwaitsPeer(const LogTime& time) {
-    return time.gaps.Unmeasured(0) &&
-           time.now_ms < time.gaps.remembered.back().at_ms + kNtpWait / 1ms;
+    return time.gaps.HasOpen() && time.now_ms < time.gaps.remembered.back().at_ms + kNtpWait / 1ms;
   }
 
   void WriteKey(const Place& place) {
@@ -386,6 +422,7 @@ class Story : public Clocks {
   bool has_primary_ = true;
   bool were_wrong_ = false;
   bool in_doubt_ = false;
+  bool has_bounded_ = false;
   // A peer that never heard the spell between two gaps can measure neither.
   bool spell_is_unheard_ = false;
   bool missed_a_spell_ = false;
@@ -396,16 +433,19 @@ class Story : public Clocks {
 void PlayStories(Errors errors, uint64_t count = 10, Shape shape = Shape::kLine) {
   const auto seeds = SeedRange("EXPIRY_SEEDS", count);
   bool promotes = false;
+  bool bounds = false;
   for (const uint64_t seed : seeds) {
     try {
       Story story(seed, errors, shape);
       story.Play();
       promotes |= story.HasPromoted();
+      bounds |= story.has_bounded();
     } catch (const Violation& violation) {
       ADD_FAILURE() << "seed " << seed << ": " << violation.what();
     }
   }
   EXPECT_TRUE(promotes || seeds.size() < 5);
+  EXPECT_TRUE(bounds || errors.bounds == Bounds::kNone || seeds.size() < 5);
 }
 
 TEST(ExpiryStories, WithRightClocks) { PlayStories({}, 60); }
@@ -416,6 +456,14 @@ TEST(ExpiryStories, WithAnyJumpsThatMayNeverBeCorrected) {
   constexpr Errors kForGood{.ahead = true, .behind = true, .while_running = true, .for_good = true};
   PlayStories(kForGood);
   PlayStories(kForGood, 10, Shape::kFork);
+}
+TEST(ExpiryStories, WithBootsThatAwaitNtp) { PlayStories({.unset = true}); }
+TEST(ExpiryStories, WithAnOperatorWhoGivesTrueBounds) { PlayStories({.bounds = Bounds::kTrue}); }
+TEST(ExpiryStories, WithAnOperatorWhoGivesAnyBoundUnderAnyJumps) {
+  Errors errors = kAnyJumps;
+  errors.for_good = true;
+  errors.bounds = Bounds::kAny;
+  PlayStories(errors);
 }
 TEST(ExpiryStories, WithTwoStandbysAndRightClocks) { PlayStories({}, 20, Shape::kFork); }
 TEST(ExpiryStories, WithTwoStandbysAndBootsAhead) {

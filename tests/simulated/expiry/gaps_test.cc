@@ -1,11 +1,11 @@
 // Outages that no clock of the site watched, and who measures them.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "testkit/simulator/clocks_fixture.h"
 #include "testkit/simulator/console.h"
 #include "testkit/simulator/lost_extents.h"
+#include "testkit/simulator/upgrades.h"
 
 namespace harbor::simulate {
 namespace {
@@ -17,7 +17,9 @@ size_t TermsOf(Clocks& clocks) { return StateOf(clocks, clocks.primary()).histor
 // The primary has two keys, and is then off for ten minutes, which only the lease outlives.
 class PowerCut : public Clocks {
  public:
-  explicit PowerCut(Topology topology) : Clocks(TwoLogs(topology)) {
+  explicit PowerCut(Topology topology, bool has_ntp = false) : Clocks(TwoLogs(topology)) {
+    SetSynchronized(primary(), has_ntp);
+    if (has_ntp) RunFor(3s);
     SetFor(primary(), "token", 5min);
     SetFor(primary(), "lease", 20min);
     lease_ends_ = Now() + 20min;
@@ -38,6 +40,17 @@ class PowerCut : public Clocks {
     RunFor(lease_ends_ - 300ms - Now());
     EXPECT_EQ(FateOf(site, "lease"), kLive);
     RunFor(600ms);
+    EXPECT_EQ(FateOf(site, "lease"), kExpired);
+  }
+
+  // The lease is served until its deadline, and not after it. It expires ten minutes later.
+  void ExpectErrorsFromTheDeadlineOn(Site& site) {
+    EXPECT_FALSE(Serves(site, "token"));
+    RunFor(lease_ends_ - 300ms - Now());
+    EXPECT_EQ(FateOf(site, "lease"), kLive);
+    RunFor(300ms);
+    EXPECT_EQ(FateOf(site, "lease"), kInDoubt);
+    RunFor(10min + 10s);
     EXPECT_EQ(FateOf(site, "lease"), kExpired);
   }
 
@@ -92,10 +105,40 @@ TEST(Gap, IsMeasuredByAPausedPeerAndSoIsTheNext) {
   cut.ExpectExactExpiry(cut.primary());
 }
 
-TEST(OpenBug, ClocksThatFellBehindInAnUnwatchedOutageServeAKeyLate) {
-  PowerCut cut(Topology::kAlone);
+// They go on from the last date that they saved, and the owner's process restarts meanwhile.
+TEST(Gap, HasNoBoundUntilNtpHasSetTheMachinesThatItHadSetBefore) {
+  PowerCut cut(Topology::kAlone, /*has_ntp=*/true);
+  Site& site = cut.primary();
+  cut.SetSynchronized(site, false);
+  cut.BootPrimary(-10min);
+  EXPECT_EQ(cut.FateOf(site, "token"), kInDoubt);
+  cut.Restart(site, /*new_boot=*/false);
+  EXPECT_EQ(cut.FateOf(site, "token"), kInDoubt);
+  EXPECT_TRUE(cut.Status(site).open_gaps.value().unbounded);
+
+  cut.Skew(site, 0s);
+  cut.SetSynchronized(site, true);
+  cut.RunFor(2s);
+  // The server is lost again, which leaves the clocks right.
+  cut.SetSynchronized(site, false);
+  cut.Restart(site, /*new_boot=*/false);
+  cut.ExpectErrorsFromTheDeadlineOn(site);
+}
+
+TEST(Gap, IsBoundedThoughOneMachineAwaitsNtp) {
+  PowerCut cut(Topology::kAlone, /*has_ntp=*/true);
+  cut.primary().nodes().front().is_synchronized = false;
+  cut.BootPrimary(0s);
+  cut.ExpectErrorsFromTheDeadlineOn(cut.primary());
+}
+
+// A site that was off for two minutes, under right clocks, has the same bytes, and must serve it.
+TEST(Gap, SeemsShorterIfAllClocksFellBehindAndClaimToBeRightUntilAnOperatorKnowsBetter) {
+  PowerCut cut(Topology::kAlone, /*has_ntp=*/true);
   cut.BootPrimary(-8min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(cut.FateOf(cut.primary(), "token"), kLive), "kLive");
+  EXPECT_EQ(cut.FateOf(cut.primary(), "token"), kLive);
+  ASSERT_TRUE(cut.BoundOutage(cut.primary(), 11min).ok());
+  EXPECT_EQ(cut.FateOf(cut.primary(), "token"), kInDoubt);
 }
 
 // The date follows them only after 30 s.
@@ -108,14 +151,13 @@ TEST(Gap, MayBeAsLongAsMachinesSayThatHaveJustBeenCorrected) {
   EXPECT_EQ(cut.FateOf(cut.primary(), "lease"), kLive);
 }
 
-TEST(Gap, MayBeAsLongAsThePeersClocksSayAndIsNotSettledAgainstThem) {
+TEST(Gap, MayBeAsLongAsThePeersClocksSay) {
   for (const Duration skew : {-8min, 8min}) {
     PowerCut cut(Topology::kPair);
     cut.Restart(cut.dr(), /*new_boot=*/true);
     cut.BootPrimary(skew);
     EXPECT_EQ(cut.FateOf(cut.primary(), "token"), kInDoubt);
     EXPECT_EQ(cut.FateOf(cut.primary(), "lease"), kLive);
-    EXPECT_TRUE(cut.SettleOutage(cut.primary()).Is(Fault::kRefused));
   }
 }
 
@@ -128,210 +170,88 @@ TEST(Gap, MayBeAsLongAsEitherPeersClocksSay) {
   cut.world().fabric().Cut("primary", "far");
   cut.RunFor(3s);
   EXPECT_EQ(cut.FateOf(cut.primary(), "token"), kInDoubt);
-  EXPECT_TRUE(cut.SettleOutage(cut.primary()).Is(Fault::kRefused));
 }
 
-TEST(Gap, IsNotBoundedByADateThatThePromotedPeerDeniedBeforeIt) {
-  for (const Duration skew : {-8min, 30min}) {
-    Clocks clocks;
-    Site& dr = clocks.dr();
-    clocks.Skew(dr, skew);
-    clocks.SetFor(clocks.primary(), "token", 5min);
-    clocks.RunFor(10s);
-    clocks.Stop(clocks.primary(), /*new_boot=*/true);
-    clocks.Stop(dr, /*new_boot=*/true);
-    clocks.RunFor(10min);
-    dr.BootStopped();
-    Operator user(clocks);
-    user.Complete("promote", [&] { return user.Promote(dr, /*consistent=*/false); });
-    EXPECT_EQ(clocks.FateOf(dr, "token"), kInDoubt);
-    EXPECT_TRUE(clocks.SettleOutage(dr).Is(Fault::kRefused));
-  }
-}
-
-TEST(Gap, IsNotBoundedByADateThatOneOfTwoPeersDenied) {
-  for (const char* name : {"dr", "far"}) {
-    for (const Duration skew : {-8min, 30min}) {
-      Clocks clocks(TwoLogs(Topology::kFanOut));
-      Site& denier = clocks.site(name);
-      clocks.Skew(denier, skew);
-      clocks.SetFor(clocks.primary(), "token", 5min);
-      clocks.RunFor(5s);
-      // The peer that agrees does not end the denial, whichever was heard last.
-      const size_t terms = TermsOf(clocks);
-      clocks.RunFor(15s);
-      EXPECT_EQ(TermsOf(clocks), terms);
-      for (Site& site : clocks.sites()) {
-        clocks.Stop(site, /*new_boot=*/true);
-      }
-      clocks.RunFor(10min);
-      denier.BootStopped();
-      Operator user(clocks);
-      user.Complete("promote", [&] { return user.Promote(denier, /*consistent=*/false); });
-      EXPECT_EQ(clocks.FateOf(denier, "token"), kInDoubt);
-      EXPECT_TRUE(clocks.SettleOutage(denier).Is(Fault::kRefused));
-    }
-  }
-}
-
-TEST(Gap, ADenialAtTheEdgeOfTheToleranceBeginsOneTermAndEndsWellInsideIt) {
-  for (const int sign : {-1, 1}) {
-    Clocks clocks;
-    const auto terms_after = [&](int64_t beyond_ms) {
-      clocks.Skew(clocks.dr(), sign * (kClockToleranceMs + beyond_ms) * 1ms);
-      clocks.RunFor(3s);
-      return TermsOf(clocks);
-    };
-    const size_t at_first = terms_after(-200);
-    for (const int64_t beyond_ms : {50, 0, -50, 50, -50, 0}) {
-      EXPECT_EQ(terms_after(beyond_ms), at_first + 1) << beyond_ms;
-    }
-    EXPECT_EQ(terms_after(-200), at_first + 2);
-  }
-}
-
-TEST(Gap, IsNotSettledByADateThatThePeerDeniedToAnEarlierOwner) {
-  Clocks clocks;
-  Site& site = clocks.primary();
-  clocks.Skew(clocks.dr(), 1h);
-  clocks.RunFor(10s);
-  clocks.world().fabric().Cut("primary", "dr");
-  clocks.Restart(site, /*new_boot=*/false);
-  clocks.SetFor(site, "lease", 30min);
-  clocks.Restart(site, /*new_boot=*/true);
-  clocks.SetFor(site, "later", 30min);
-  EXPECT_TRUE(clocks.SettleOutage(site).Is(Fault::kRefused));
-}
-
-TEST(Gap, IsNotSettledByADateThatASilentPeerHadDeniedThoughAnotherAgrees) {
-  for (const bool fails_over : {false, true}) {
-    Clocks clocks(TwoLogs(Topology::kFanOut));
-    Site& site = clocks.primary();
-    const auto is_denied = [&] {
-      return StateOf(clocks, site).history.terms.back().gaps.date_is_denied;
-    };
-    clocks.Skew(clocks.dr(), 1h);
-    clocks.RunFor(10s);
-    clocks.world().fabric().Cut("primary", "dr");
-    if (fails_over) clocks.Restart(site, /*new_boot=*/false);
-    clocks.RunFor(20s);
-    EXPECT_TRUE(is_denied()) << fails_over;
-
-    clocks.Skew(clocks.dr(), 0s);
-    clocks.world().fabric().Heal();
-    clocks.Await("the denial's end", [&] { return !is_denied(); });
-  }
-}
-
-// "far" has denied the date, and is then lost.
-class LostDenier : public testing::Test {
- protected:
-  LostDenier() {
-    Clocks::Skew(clocks.site("far"), 1h);
-    clocks.RunFor(10s);
-    Clocks::Stop(clocks.site("far"), /*new_boot=*/true);
-  }
-
-  bool IsDeniedAt(Site& site) {
-    clocks.RunFor(20s);
-    return StateOf(clocks, site).history.terms.back().gaps.date_is_denied;
-  }
-
-  Clocks clocks{TwoLogs(Topology::kFanOut)};
-};
-
-TEST_F(LostDenier, ItsDenialOutlastsABootOfThePrimary) {
-  clocks.Restart(clocks.primary(), /*new_boot=*/true);
-  EXPECT_TRUE(IsDeniedAt(clocks.primary()));
-}
-
-// Promotes "far" after a power cut of the other sites, and tries to settle by the dates.
-bool ChainsEndSettles(Clocks& clocks, bool boots_too) {
-  Site& far = clocks.site("far");
-  clocks.RunFor(20s);
-  for (Site& site : clocks.sites()) {
-    Clocks::Stop(site, /*new_boot=*/boots_too || &site != &far);
-  }
-  far.BootStopped();
-  Operator user(clocks);
-  user.SetFarApart();
-  user.Complete("promote", [&] { return user.Promote(far, false); });
-  clocks.SetFor(far, "later", 1h);
-  return clocks.SettleOutage(far).ok();
-}
-
-// The primary, which never hears "far", opens the gap.
-bool SettlesAnInheritedGap(bool boots_again) {
-  Clocks clocks(TwoLogs(Topology::kChain));
-  Clocks::Skew(clocks.site("far"), 10h);
-  clocks.Restart(clocks.site("far"), /*new_boot=*/true);
-  clocks.RunFor(10s);
+void StopAll(Clocks& clocks) {
   for (Site& site : clocks.sites()) {
     Clocks::Stop(site, /*new_boot=*/true);
   }
-  std::ranges::for_each(clocks.sites(), &Site::BootStopped);
-  clocks.SetFor(clocks.primary(), "other", 1h);
-  return ChainsEndSettles(clocks, boots_again);
 }
 
-using OpenBugOfDenials = LostDenier;
-
-TEST_F(OpenBugOfDenials, ASwitchoverEndsOne) {
+void Promote(Clocks& clocks, Site& site) {
   Operator user(clocks);
-  user.Complete("switchover", [&] { return user.Switchover(clocks.primary(), clocks.dr()); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(IsDeniedAt(clocks.dr())), "IsDeniedAt");
+  user.SetFarApart();
+  user.Complete("promote", [&] { return user.Promote(site, /*consistent=*/false); });
 }
 
-TEST_F(OpenBugOfDenials, ABranchForgetsThatOfASilentPeer) {
-  Site& site = clocks.primary();
-  Console console(site);
-  const LogId branch =
-      clocks.Attempt(clocks.drills().Create(site, console, "drill"))->LogFor(Clocks::kLog);
-  ASSERT_TRUE(IsDeniedAt(site));
-  const Gaps gaps = StateOf(clocks, site, branch).history.terms.back().gaps;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(gaps.date_is_denied), "date_is_denied");
-}
-
-TEST(Gap, IsNotSettledByDatesIfALaterOpenOneWasDenied) {
-  EXPECT_FALSE(SettlesAnInheritedGap(/*boots_again=*/true));
-}
-
-TEST(OpenBugOfDenialsInAChain, ItsEndSettlesAnInheritedGapAfterARestart) {
-  const bool settles = SettlesAnInheritedGap(/*boots_again=*/false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(settles), "settles");
-}
-
-TEST(OpenBugOfDenialsInAChain, ItsEndForgetsThatItsClocksWereCorrected) {
-  Clocks clocks(TwoLogs(Topology::kChain));
-  Clocks::Skew(clocks.site("far"), 10h);
-  clocks.RunFor(20s);
-  const bool settles = ChainsEndSettles(clocks, /*boots_too=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(settles), "settles");
-}
-
-TEST(Gap, IsSettledByDatesAtTheEndOfAChainOnlyIfItsClocksHadAgreed) {
-  for (const Duration skew : {Duration(0s), Duration(10h)}) {
-    Clocks clocks(TwoLogs(Topology::kChain));
-    Site& far = clocks.site("far");
-    Clocks::Skew(far, skew);
-    clocks.Restart(far, /*new_boot=*/true);
-    clocks.SetFor(clocks.primary(), "lease", 1h);
-    clocks.RunFor(20s);
-    for (Site& site : clocks.sites()) {
-      Clocks::Stop(site, /*new_boot=*/true);
+// In a chain, the primary never hears "far".
+TEST(Gap, IsNotShortenedByTheSkewOfThePromotedSite) {
+  const std::pair<Topology, const char*> heirs[] = {{Topology::kPair, "dr"},
+                                                    {Topology::kFanOut, "dr"},
+                                                    {Topology::kFanOut, "far"},
+                                                    {Topology::kChain, "far"}};
+  for (const auto& [topology, name] : heirs) {
+    for (const Duration skew : {-8min, 30min}) {
+      SCOPED_TRACE(fmt::format("{} {} {}", Raw(topology), name, skew / 1min));
+      Clocks clocks(TwoLogs(topology));
+      Site& heir = clocks.site(name);
+      clocks.Skew(heir, skew);
+      clocks.Restart(heir, /*new_boot=*/true);
+      clocks.SetFor(clocks.primary(), "token", 5min);
+      clocks.SetFor(clocks.primary(), "lease", 1h);
+      clocks.RunFor(5s);
+      // A peer that agrees changes nothing, whichever was heard last.
+      const size_t terms = TermsOf(clocks);
+      clocks.RunFor(15s);
+      EXPECT_EQ(TermsOf(clocks), terms);
+      StopAll(clocks);
+      clocks.RunFor(10min);
+      heir.BootStopped();
+      Promote(clocks, heir);
+      EXPECT_EQ(clocks.FateOf(heir, "token"), kInDoubt);
+      EXPECT_EQ(clocks.FateOf(heir, "lease"), kLive);
     }
-    far.BootStopped();
-    Operator user(clocks);
-    user.SetFarApart();
-    user.Complete("promote", [&] { return user.Promote(far, false); });
-    clocks.SetFor(far, "later", 1h);
-    EXPECT_EQ(clocks.SettleOutage(far).ok(), skew == 0s);
-    clocks.SetFor(far, "later", 1h);
-    EXPECT_TRUE(clocks.Keeps(far, "lease"));
   }
 }
 
-TEST(Gap, IsNotBoundedByADateThatTheMachinesDeniedBeforeIt) {
+TEST(Gap, IsNotShortenedByTheSkewOfASiteThatInheritsIt) {
+  Clocks clocks;
+  Site& dr = clocks.dr();
+  clocks.Skew(dr, -8min);
+  clocks.Restart(dr, /*new_boot=*/true);
+  clocks.SetFor(clocks.primary(), "token", 5min);
+  clocks.RunFor(5s);
+  StopAll(clocks);
+  clocks.RunFor(10min);
+  std::ranges::for_each(clocks.sites(), &Site::BootStopped);
+  clocks.SetFor(clocks.primary(), "later", 1h);
+  clocks.RunFor(5s);
+  clocks.Stop(clocks.primary(), /*new_boot=*/false);
+  clocks.Restart(dr, /*new_boot=*/false);
+  Promote(clocks, dr);
+  clocks.Do(dr, true, [](Transaction& data) { EXPECT_EQ(data.time().gaps.count(), 1); });
+  EXPECT_EQ(clocks.FateOf(dr, "token"), kInDoubt);
+}
+
+TEST(Gap, APeersClocksAtTheEdgeOfTheToleranceBeginOneTerm) {
+  for (const FormatLevel level : {FormatLevel::kSafeguards, FormatLevel::kNewest}) {
+    Plan plan = TwoLogs();
+    plan.ceiling = level;
+    Clocks clocks(plan);
+    const auto terms_after = [&](int64_t behind_ms) {
+      clocks.Skew(clocks.dr(), -behind_ms * 1ms);
+      clocks.RunFor(3s);
+      return TermsOf(clocks);
+    };
+    const size_t at_first = terms_after(kClockToleranceMs - 200);
+    for (const int64_t beyond_ms : {50, 0, -50, 50, -50, 0}) {
+      EXPECT_EQ(terms_after(kClockToleranceMs + beyond_ms), at_first + 1) << beyond_ms;
+    }
+    EXPECT_EQ(terms_after(-50), at_first + 2);
+  }
+}
+
+TEST(Gap, IsNotShortenedByADateThatTheMachinesHadLeftBeforeIt) {
   Clocks clocks(TwoLogs(Topology::kAlone));
   Site& site = clocks.primary();
   clocks.Skew(site, 4min);
@@ -339,10 +259,48 @@ TEST(Gap, IsNotBoundedByADateThatTheMachinesDeniedBeforeIt) {
   clocks.Skew(site, 0s);
   clocks.RunFor(5s);
   clocks.SetFor(site, "token", 3min);
+  clocks.SetFor(site, "lease", 6min);
   clocks.Stop(site, /*new_boot=*/true);
   clocks.RunFor(5min);
   site.BootStopped();
   EXPECT_EQ(clocks.FateOf(site, "token"), kInDoubt);
+  EXPECT_EQ(clocks.FateOf(site, "lease"), kLive);
+}
+
+// Its term can say only that some clocks differ.
+TEST(Gap, FromBeforeFinalizingHasNoBoundIfClocksDifferedUntilAnOperatorGivesOneAfterIt) {
+  Plan plan = TwoLogs();
+  plan.ceiling = FormatLevel::kSafeguards;
+  Clocks clocks(plan);
+  Site& dr = clocks.dr();
+  clocks.Skew(dr, -8min);
+  clocks.SetFor(clocks.primary(), "token", 5min);
+  clocks.SetFor(clocks.primary(), "lease", 1h);
+  clocks.RunFor(10s);
+  StopAll(clocks);
+  clocks.RunFor(10min);
+  dr.BootStopped();
+  Promote(clocks, dr);
+  EXPECT_TRUE(clocks.BoundOutage(dr, 11min).Is(Fault::kRefused));
+  EXPECT_EQ(clocks.FateOf(dr, "lease"), kInDoubt);
+
+  Install(dr, FormatLevel::kNewest);
+  clocks.Restart(dr, /*new_boot=*/false);
+  Operator(clocks).Complete("finalize", [&] { return Finalize(dr, /*force=*/true); });
+  clocks.RunFor(5s);
+  EXPECT_EQ(clocks.FateOf(dr, "lease"), kInDoubt);
+  ASSERT_TRUE(clocks.BoundOutage(dr, 11min).ok());
+  EXPECT_EQ(clocks.FateOf(dr, "token"), kInDoubt);
+  EXPECT_EQ(clocks.FateOf(dr, "lease"), kLive);
+}
+
+TEST(Gap, IsNotSettledForAnEarlierReleasesVerb) {
+  PowerCut cut(Topology::kAlone);
+  cut.BootPrimary(2h);
+  Console console(cut.primary());
+  const SpellId spell = cut.Status(cut.primary()).open_gaps.value().spell;
+  EXPECT_TRUE(cut.Attempt(console.CallOwner(SettleGaps{Clocks::kLog, spell})).Is(Fault::kRefused));
+  EXPECT_TRUE(cut.Keeps(cut.primary(), "lease"));
 }
 
 TEST(Gap, DoesNotOpenAtAnyOfManySwitchovers) {
@@ -386,68 +344,83 @@ TEST(Gap, DoesNotOpenAtThePromotionOfAStandbyThatStayedUp) {
   cut.ExpectExactExpiry(cut.dr());
 }
 
-TEST(Gap, IsSettledByTheOperatorByTheDatesAndThatLasts) {
+TEST(Gap, UnderRightClocksNeedsNobody) {
   PowerCut cut(Topology::kAlone);
   cut.BootPrimary(0s);
-  EXPECT_EQ(cut.FateOf(cut.primary(), "token"), kInDoubt);
   EXPECT_NEAR(cut.Status(cut.primary()).open_gaps.value().by_date_ms, 600'000, 3000);
-  ASSERT_TRUE(cut.SettleOutage(cut.primary()).ok());
   cut.Restart(cut.primary(), /*new_boot=*/false);
-  cut.ExpectExactExpiry(cut.primary());
+  cut.ExpectErrorsFromTheDeadlineOn(cut.primary());
 }
 
-TEST(Gap, ThatTheDatesDenyIsSettledOnlyByALength) {
+TEST(Gap, IsBoundedRightlyOnceWrongClocksAreCorrected) {
+  for (const Duration skew : {-2h, 2h}) {
+    PowerCut cut(Topology::kAlone);
+    Site& site = cut.primary();
+    cut.BootPrimary(skew);
+    EXPECT_EQ(cut.FateOf(site, "lease"), kInDoubt);
+    cut.Skew(site, 0s);
+    cut.RunFor(40s);
+    cut.ExpectErrorsFromTheDeadlineOn(site);
+  }
+}
+
+TEST(Bound, ChoosesBetweenTheValueAndAnErrorAndMayBeGivenAgain) {
   PowerCut cut(Topology::kAlone);
   Site& site = cut.primary();
   cut.BootPrimary(-2h);
-  EXPECT_TRUE(cut.SettleOutage(site).Is(Fault::kRefused));
-  EXPECT_EQ(cut.FateOf(site, "lease"), kInDoubt);
-  ASSERT_TRUE(cut.SettleOutage(site, 10min / 1ms).ok());
-  EXPECT_EQ(cut.FateOf(site, "token"), kExpired);
+  const std::tuple<Duration, LogTime::Fate, LogTime::Fate> cases[] = {
+      {11min, kInDoubt, kLive}, {24h, kInDoubt, kInDoubt}, {0s, kLive, kLive}};
+  for (const auto& [at_most, token, lease] : cases) {
+    EXPECT_EQ(*cut.BoundOutage(site, at_most), 1);
+    for (int restarts = 0; restarts < 2; ++restarts) {
+      EXPECT_EQ(cut.FateOf(site, "token"), token);
+      EXPECT_EQ(cut.FateOf(site, "lease"), lease);
+      cut.Restart(site, /*new_boot=*/false);
+    }
+  }
+}
+
+TEST(Bound, SaysNothingOfTheNextOutage) {
+  PowerCut cut(Topology::kAlone);
+  Site& site = cut.primary();
+  cut.BootPrimary(0s);
+  ASSERT_TRUE(cut.BoundOutage(site, 0s).ok());
+  cut.Stop(site, /*new_boot=*/true);
+  cut.RunFor(6min);
+  cut.BootPrimary(0s);
+  EXPECT_EQ(cut.FateOf(site, "token"), kInDoubt);
   EXPECT_EQ(cut.FateOf(site, "lease"), kLive);
 }
 
-TEST(Gap, IsNotSettledByADateThatTheMachinesDeny) {
-  PowerCut cut(Topology::kAlone);
-  Site& site = cut.primary();
-  cut.BootPrimary(2h);
-  cut.Skew(site, 0s);
-  for (const Duration wait : {0s, 8s}) {
-    cut.RunFor(wait);
-    EXPECT_TRUE(cut.SettleOutage(site).Is(Fault::kRefused));
-    EXPECT_TRUE(cut.Keeps(site, "lease"));
-  }
-  cut.RunFor(40s);
-  ASSERT_TRUE(cut.SettleOutage(site).ok());
-  cut.ExpectExactExpiry(site);
-}
-
-TEST(Gap, IsNotSettledByADateThatTheMachinesDeniedBeforeIt) {
-  Clocks clocks(TwoLogs(Topology::kAlone));
-  Site& site = clocks.primary();
-  clocks.Skew(site, -2h);
-  clocks.RunFor(40s);
-  clocks.Skew(site, 0s);
-  clocks.RunFor(10s);
-  clocks.SetFor(site, "lease", 1h);
-  clocks.Restart(site, /*new_boot=*/true);
-  clocks.RunFor(3s);
-  EXPECT_TRUE(clocks.SettleOutage(site).Is(Fault::kRefused));
-  EXPECT_TRUE(clocks.Keeps(site, "lease"));
-  ASSERT_TRUE(clocks.SettleOutage(site, 0).ok());
-  EXPECT_EQ(clocks.FateOf(site, "lease"), kLive);
-}
-
-TEST(Gap, CountsTheWaitForAPromotionOnce) {
+TEST(Bound, GivesWayToAPeerThatStayedUp) {
   PowerCut cut(Topology::kPair);
+  cut.world().fabric().Cut("primary", "dr");
+  cut.BootPrimary(2h);
+  ASSERT_TRUE(cut.BoundOutage(cut.primary(), 0s).ok());
+  cut.world().fabric().Heal();
+  cut.RunFor(10s);
+  EXPECT_EQ(*cut.BoundOutage(cut.primary(), 0s), 0);
+  cut.ExpectExactExpiry(cut.primary());
+}
+
+TEST(Bound, IsGivenBeforeTheFirstEntryAfterAPromotionAndOutlastsARejoinAndASwitchover) {
+  PowerCut cut(Topology::kPair);
+  Site& old = cut.primary();
+  cut.Skew(cut.dr(), 2h);
   cut.Restart(cut.dr(), /*new_boot=*/true);
-  cut.RunFor(6min);
-  ASSERT_TRUE(cut.Attempt(Operator(cut).Promote(cut.dr(), false)).ok());
-  ASSERT_TRUE(cut.SettleOutage(cut.dr(), 16min / 1ms).ok());
-  cut.RunFor(3min);
+  EXPECT_TRUE(cut.BoundOutage(cut.dr(), 11min).Is(Fault::kRefused));
+  Operator user(cut);
+  ASSERT_TRUE(cut.Attempt(user.Promote(cut.dr(), false)).ok());
+  ASSERT_TRUE(cut.Status(cut.dr()).open_gaps);
+  ASSERT_TRUE(cut.BoundOutage(cut.dr(), 11min).ok());
+  EXPECT_EQ(cut.FateOf(cut.dr(), "token"), kInDoubt);
   EXPECT_EQ(cut.FateOf(cut.dr(), "lease"), kLive);
-  cut.RunFor(1min);
-  EXPECT_EQ(cut.FateOf(cut.dr(), "lease"), kExpired);
+
+  cut.BootPrimary(3h);
+  user.Complete("rejoin", [&] { return user.Rejoin(old, cut.dr(), /*reseed=*/false); });
+  user.Complete("switchover", [&] { return user.Switchover(cut.dr(), old); });
+  EXPECT_EQ(cut.FateOf(old, "token"), kInDoubt);
+  EXPECT_EQ(cut.FateOf(old, "lease"), kLive);
 }
 
 TEST(Gap, TwoInARowAreMeasuredTogetherByAPeerThatHeardNeither) {
@@ -462,16 +435,6 @@ TEST(Gap, TwoInARowAreMeasuredTogetherByAPeerThatHeardNeither) {
   cut.RunFor(10s);
   EXPECT_FALSE(cut.Serves(cut.primary(), "between"));
   cut.ExpectExactExpiry(cut.primary());
-}
-
-TEST(Gap, IsShownAndSettledBeforeTheFirstEntryAfterAPromotion) {
-  PowerCut cut(Topology::kPair);
-  cut.Restart(cut.dr(), /*new_boot=*/true);
-  ASSERT_TRUE(cut.Attempt(Operator(cut).Promote(cut.dr(), false)).ok());
-  ASSERT_TRUE(cut.Status(cut.dr()).open_gaps);
-  ASSERT_TRUE(cut.SettleOutage(cut.dr()).ok());
-  EXPECT_EQ(cut.FateOf(cut.dr(), "token"), kExpired);
-  EXPECT_EQ(cut.FateOf(cut.dr(), "lease"), kLive);
 }
 
 TEST(Gap, ThatNobodyMeasuresExpiresNothingEarlyAndEverythingInTheEnd) {

@@ -103,7 +103,7 @@ TEST(DatedDeadline, FollowsSmallStepsThatAddUpToALargeOne) {
   EXPECT_LE(DateAheadMs(clocks, -1200ms), kRoundingMs);
 }
 
-TEST(OpenBug, ANodeThatRestartsSoonAfterSeveralSmallStepsHasAnEarlyDate) {
+TEST(DatedDeadline, IsNoEarlierOnANodeThatRestartsSoonAfterSeveralSmallSteps) {
   Clocks clocks(TwoLogs(Topology::kAlone));
   clocks.Skew(clocks.primary(), -600ms);
   clocks.RunFor(4s);
@@ -115,30 +115,26 @@ TEST(OpenBug, ANodeThatRestartsSoonAfterSeveralSmallStepsHasAnEarlyDate) {
     clocks.RunFor(1s);
   }
   const int64_t after_ms = DateAheadMs(clocks, -1200ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(after_ms, before_ms + kRoundingMs), "after_ms");
+  EXPECT_LE(after_ms, before_ms + kRoundingMs);
 }
 
-// Yields how much of a lease it cuts.
-int64_t SettleAnOutageAfterALaggingDate(FormatLevel level) {
-  Plan plan = TwoLogs(Topology::kAlone);
-  plan.ceiling = level;
-  Clocks clocks(plan);
-  Site& site = clocks.primary();
-  clocks.Skew(site, 90ms);
-  clocks.RunFor(3s);
-  const WallMs end_ms = WallNow() + 1h / 1ms;
-  clocks.SetFor(site, "lease", 1h);
-  clocks.Stop(site, /*new_boot=*/true);
-  clocks.RunFor(5s);
-  site.BootStopped();
-  clocks.RunFor(3s);
-  *clocks.SettleOutage(site);
-  const int64_t left_ms = Look(clocks, site).most_left_ms;
-  return end_ms - WallNow() - left_ms;
-}
-
-TEST(TimeToLive, IsNotCutByADateThatLaggedBeforeASettledOutage) {
-  EXPECT_LE(SettleAnOutageAfterALaggingDate(FormatLevel::kNewest), kRoundingMs);
+TEST(TimeToLive, IsNotCutByADateThatLaggedBeforeAnOutage) {
+  for (const FormatLevel level : {FormatLevel::kSafeguards, FormatLevel::kNewest}) {
+    Plan plan = TwoLogs(Topology::kAlone);
+    plan.ceiling = level;
+    Clocks clocks(plan);
+    Site& site = clocks.primary();
+    clocks.Skew(site, 90ms);
+    clocks.RunFor(3s);
+    const WallMs end_ms = WallNow() + 1h / 1ms;
+    clocks.SetFor(site, "lease", 1h);
+    clocks.Stop(site, /*new_boot=*/true);
+    clocks.RunFor(5s);
+    site.BootStopped();
+    clocks.RunFor(3s);
+    const int64_t left_ms = Look(clocks, site).most_left_ms;
+    EXPECT_LE(end_ms - WallNow() - left_ms, kRoundingMs);
+  }
 }
 
 // A node that has restarted is unsure of the time until it gets a quick answer.

@@ -83,7 +83,7 @@ TEST(PastTimes, AnOutageThatAPeerMeasuredCountsInAges) {
   }
 }
 
-TEST(PastTimes, ThoseThatAnUnmeasuredOutageDecidesAreAmbiguousUntilItIsSettled) {
+TEST(PastTimes, ThoseThatAnUnmeasuredOutageDecidesAreAmbiguousWhateverItsBound) {
   Pasts run;
   const Mark before = run.Change(run.primary());
   const Mark last = run.Change(run.primary());
@@ -95,21 +95,31 @@ TEST(PastTimes, ThoseThatAnUnmeasuredOutageDecidesAreAmbiguousUntilItIsSettled) 
   EXPECT_TRUE(FailedWith(run.Read(run.dr(), Pasts::AgeOf(before)), Fault::kRefused, "ambiguous"));
   EXPECT_TRUE(FailedWith(run.Read(run.dr(), during), Fault::kRefused, "ambiguous"));
 
-  ASSERT_TRUE(run.SettleOutage(run.primary()).ok());
+  ASSERT_TRUE(run.BoundOutage(run.primary(), 0s).ok());
   run.RunFor(2s);
-  EXPECT_EQ(*run.Read(run.dr(), Pasts::AgeOf(before)), before.value);
+  EXPECT_TRUE(run.Remembers(run.dr(), {before, after}));
+  EXPECT_TRUE(FailedWith(run.Read(run.dr(), Pasts::AgeOf(before)), Fault::kRefused, "ambiguous"));
+  EXPECT_TRUE(FailedWith(run.Read(run.dr(), during), Fault::kRefused, "ambiguous"));
 }
 
-TEST(PastTimes, AKeyThatWasInDoubtAfterAnOutageIsJudgedOnceThatIsSettled) {
-  Pasts run;
+TEST(PastTimes, AKeyThatWasInDoubtAfterAnOutageIsJudgedOnceThatIsMeasured) {
+  Pasts run(TwoLogs(Topology::kFanOut));
   run.SetFor(run.primary(), Pasts::kKey, 50s);
   run.RunFor(2s);
-  CutAllPower(run, 1min);
+  run.world().fabric().Cut("primary", "far");
+  Pasts::Stop(run.primary(), /*new_boot=*/true);
+  run.Restart(run.dr(), /*new_boot=*/true);
+  run.RunFor(1min);
+  run.primary().BootStopped();
+  run.RunFor(20s);
   const Mark in_doubt{WallNow(), "nil"};
   run.RunFor(2s);
   EXPECT_THROW(*run.Read(run.dr(), in_doubt), Error);
-  ASSERT_TRUE(run.SettleOutage(run.primary()).ok());
+  ASSERT_TRUE(run.BoundOutage(run.primary(), 1h).ok());
   run.RunFor(2s);
+  EXPECT_THROW(*run.Read(run.dr(), in_doubt), Error);
+  run.world().fabric().Heal();
+  run.RunFor(10s);
   EXPECT_TRUE(run.Remembers(run.dr(), {in_doubt}));
 }
 

@@ -47,19 +47,21 @@ TEST(Promote, IsOrderedByTheLogsTimeAndNotByItsSitesClocks) {
   }
 }
 
-TEST(Promote, IsOrderedRightlyThoughOnlyOneStandbyHeardThatAnOutageWasSettled) {
+TEST(Promote, IsOrderedRightlyThoughOnlyOneStandbyHeardThatAnOutageWasMeasured) {
   Clocks clocks(MakePlan(Topology::kFanOut));
-  for (Site& site : clocks.sites()) {
-    Clocks::Stop(site, /*new_boot=*/true);
-  }
+  clocks.world().fabric().Cut("primary", "far");
+  Clocks::Stop(clocks.primary(), /*new_boot=*/true);
+  Clocks::Stop(clocks.dr(), /*new_boot=*/true);
   clocks.RunFor(1min);
   for (Site& site : clocks.sites()) {
     site.BootStopped();
   }
   clocks.AwaitWatermark(clocks.Write());
   clocks.RunFor(3s);
+  ASSERT_TRUE(clocks.Status(clocks.primary()).open_gaps);
+  clocks.world().fabric().Heal();
   clocks.world().fabric().Cut("primary", "dr");
-  ASSERT_TRUE(clocks.SettleOutage(clocks.primary(), 1000).ok());
+  clocks.Await("the measure", [&] { return !clocks.Status(clocks.primary()).open_gaps; });
   clocks.AwaitWatermark(clocks.Write(), "far");
   const auto reign_of = [&](Site& site) {
     return clocks.Attempt(PlanPromotion(site, site.admin()))->reign;

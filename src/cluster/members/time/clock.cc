@@ -100,6 +100,13 @@ MsRange ClusterClock::PeersAheadOfDate() const {
   return ahead;
 }
 
+MsRange ClusterClock::ClocksAheadOfDate() const {
+  const SiteTime own = Read();
+  const int64_t machines_ms = own.machines_ms - own.civil_ms;
+  const MsRange peers = PeersAheadOfDate();
+  return {std::min(peers.least_ms, machines_ms), std::max(peers.most_ms, machines_ms)};
+}
+
 void ClusterClock::Set(TimeBase base, SteadyFix fix, bool agreed) {
   if (!base.IsSameAs(base_)) {
     machines_ahead_ms_.reset();

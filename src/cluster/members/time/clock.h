@@ -96,6 +96,10 @@ class ClusterClock {
   std::optional<SiteTime> Peer() const;
   // How far the machines of that site, and of any heard just before it, are ahead. It includes 0.
   MsRange PeersAheadOfDate() const;
+  // The same, widened to most of this site's own machines.
+  MsRange ClocksAheadOfDate() const;
+  // Half or more of the machines have booted, and have yet to be set by NTP again. See NtpWatch.
+  bool awaits_ntp() const { return awaits_ntp_; }
 
   // These are the keeper's.
   const SteadyFix& fix() const { return fix_.value(); }
@@ -105,6 +109,9 @@ class ClusterClock {
   void Set(TimeBase base, SteadyFix fix, bool agreed);
   // The date moves only if it lies well outside the range.
   void SetMachinesAhead(MsRange of_ruler);
+  // For a node that starts, since the settings may leave out up to the tolerance.
+  void SetDateLead(int64_t ms) { date_lead_ms_ = ms; }
+  void SetAwaitsNtp(bool awaits) { awaits_ntp_ = awaits; }
 
  private:
   const Settings& settings_;
@@ -113,6 +120,7 @@ class ClusterClock {
   RulerId own_ruler_{};  // This machine's clock with the offset of `fix_`.
   RulerChart chart_;
   bool agreed_ = true;
+  bool awaits_ntp_ = false;
   std::optional<int64_t> machines_ahead_ms_;  // At most, of this ruler.
   RulerId machines_ruler_{};
   std::optional<int64_t> date_lead_ms_;              // Follows them while they agree with the date.

@@ -72,7 +72,7 @@ void CreateConsumer(const Call& call) {
   MessageStream stream = OpenStream(call);
   ConsumerGroup group = OpenGroupOfSubcommand(call, stream);
   const bool is_new = !group.HasConsumer(NewName(call.args[4]));
-  if (is_new) group.NoteSeen(call.args[4], call.data.time().now_ms);
+  if (is_new) group.NoteSeen(call.args[4], StampOfNow(call.data.time()));
   group.Save();
   call.reply.Integer(is_new);
 }

@@ -115,7 +115,7 @@ bool Claim(const Call& call, const ClaimOptions& options, ConsumerGroup& group, 
   const uint64_t counted = (old ? old->count : 1) + (options.ids_only ? 0 : 1);
   const Delivery delivery{Bytes(NewName(call.args[3])), options.delivered_ms,
                           options.deliveries < 0 ? counted : options.deliveries};
-  group.NoteSeen(delivery.consumer, call.data.time().now_ms);
+  group.NoteSeen(delivery.consumer, StampOfNow(call.data.time()));
   group.SetPending(id, old, delivery);
   options.ids_only ? call.reply.Bulk(id.Text()) : ReplyMessage(call.reply, id, message);
   return true;
@@ -124,7 +124,7 @@ bool Claim(const Call& call, const ClaimOptions& options, ConsumerGroup& group, 
 void XClaim(const Call& call) {
   auto stream = Open<MessageStream>(call);
   ConsumerGroup group = OpenGroup(call, stream);
-  ClaimOptions options{ClaimNumber(call.args[4], "min-idle-time"), call.data.time().now_ms};
+  ClaimOptions options{ClaimNumber(call.args[4], "min-idle-time"), StampOfNow(call.data.time())};
   std::vector<MessageId> ids;
   Args rest = call.args.subspan(5);
   for (; !rest.empty() && ParseId(rest[0]); rest = rest.subspan(1)) {
@@ -156,7 +156,7 @@ void XAutoClaim(const Call& call) {
   constexpr uint64_t kMostCount = INT64_MAX / 16;
   Reply& reply = call.reply;
   ClaimOptions options{ClaimNumber(call.args[4], "min-idle-time", "XAUTOCLAIM"),
-                       call.data.time().now_ms};
+                       StampOfNow(call.data.time())};
   const MessageId first = FirstIdArg(call.args[5]);
   uint64_t most = 100;
   for (size_t i = 6; i < call.args.size(); ++i) {

@@ -119,7 +119,7 @@ bool DeliverNew(const Call& call, const ReadOptions& options, const MessageStrea
                 ConsumerGroup& group) {
   const auto ids = ReplyAfter(call.reply, stream, group.state().last_delivered, options.count);
   if (ids.empty()) return false;
-  const Delivery delivery{Bytes(options.consumer), call.data.time().now_ms, 1};
+  const Delivery delivery{Bytes(options.consumer), StampOfNow(call.data.time()), 1};
   group.NoteSeen(options.consumer, delivery.at_ms);
   for (const MessageId id : ids) {
     group.Advance(id);
@@ -130,8 +130,8 @@ bool DeliverNew(const Call& call, const ReadOptions& options, const MessageStrea
 
 void DeliverAgain(const Call& call, const ReadOptions& options, const MessageStream& stream,
                   ConsumerGroup& group, MessageId after) {
-  const WallMs now_ms = call.data.time().now_ms;
-  group.NoteSeen(options.consumer, now_ms);
+  const WallMs stamp = StampOfNow(call.data.time());
+  group.NoteSeen(options.consumer, stamp);
   const Reply::Mark start = call.reply.mark();
   uint64_t count = 0;
   std::vector<std::pair<MessageId, uint64_t>> delivered;
@@ -144,7 +144,7 @@ void DeliverAgain(const Call& call, const ReadOptions& options, const MessageStr
   if (const auto first = after.Next()) group.VisitPending(options.consumer, {*first}, visit);
   call.reply.Enclose(start, &Reply::Array, count);
   for (const auto& [id, times] : delivered) {
-    const Delivery delivery{Bytes(options.consumer), now_ms, times};
+    const Delivery delivery{Bytes(options.consumer), stamp, times};
     group.SetPending(id, delivery, delivery);
   }
 }

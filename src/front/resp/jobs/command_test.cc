@@ -1,7 +1,5 @@
 #include "front/resp/jobs/command.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "testkit/fakes/session_fixture.h"
 
 namespace harbor::resp {
@@ -29,10 +27,9 @@ TEST_F(CallTest, ARejectionTakesBackHalfOfAReply) {
 class IdleTime : public SessionTest {
  protected:
   // The messages that are half a minute idle, after an outage of a minute.
-  Bytes IdleAfterOutage(FormatLevel level) {
+  Bytes IdleAfterOutage() {
     Connect().Ask("XADD b 1 f v;XGROUP CREATE b g 0;XREADGROUP GROUP g ann STREAMS b >");
     LogTime time(WallNow() + 10);
-    time.level = level;
     time.gaps.Add({.at_ms = WallNow(), .length_ms = 60'000}, SpellId{1});
     Bytes text;
     Reply reply(text, Protocol::kResp2);
@@ -47,14 +44,7 @@ class IdleTime : public SessionTest {
 };
 
 TEST_F(IdleTime, CountsAMeasuredOutage) {
-  EXPECT_THAT(IdleAfterOutage(FormatLevel::kNewest), testing::HasSubstr("ann"));
-}
-
-using OpenBugOfIdleTimes = IdleTime;
-
-TEST_F(OpenBugOfIdleTimes, NoOutageCountsBeforeFinalizing) {
-  const Bytes idle = IdleAfterOutage(FormatLevel::kCollections);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(idle, testing::HasSubstr("ann")), "idle");
+  EXPECT_THAT(IdleAfterOutage(), testing::HasSubstr("ann"));
 }
 
 }  // namespace
