@@ -156,7 +156,7 @@ LogClock::Timing LogClock::Wanted() const {
       if (level() < FormatLevel::kContinuity) {
         gap.seen_ms = site().Latest() + timing.lead_ms - gap.at_ms;
       }
-      timing.gaps.Add(gap, next_spell_, level());
+      timing.gaps.Add(gap, next_spell_);
     }
     // Nothing bounds how far the time goes back here, so what other sites know of it must not
     // count.
@@ -208,7 +208,7 @@ void LogClock::KeepDate(const Term& term, Timing& timing) const {
     return timing.gaps.date_lag_ms.reset();
   }
   timing.date_lead_ms = kept_ms;
-  if (lag_ms > timing.gaps.date_lag_ms.value_or(0) && level() == FormatLevel::kSafeguards) {
+  if (lag_ms > timing.gaps.date_lag_ms.value_or(0) && level() < FormatLevel::kContinuity) {
     timing.gaps.date_lag_ms = lag_ms;
   }
 }

@@ -142,7 +142,7 @@ std::optional<OpenGaps> Gaps::Unmeasured(PresentDate present) const {
   return open.count > 0 ? std::optional(open) : std::nullopt;
 }
 
-void Gaps::Add(Gap gap, SpellId spell_after, FormatLevel level) {
+void Gaps::Add(Gap gap, SpellId spell_after) {
   const Lapse so_far = OfGaps(remembered, {gap.ahead_of_date_ms});
   remembered.push_back(gap);
   spell = spell_after;
@@ -154,8 +154,6 @@ void Gaps::Add(Gap gap, SpellId spell_after, FormatLevel level) {
   forgotten_ms += length.sure_ms + length.unsure_ms;
   ++forgotten;
   remembered.erase(remembered.begin());
-  // A list that left one out would misplace all before it.
-  if (level < FormatLevel::kSafeguards) return forgotten_lengths.reset();
   std::vector<GapLength>& lengths =
       forgotten_lengths ? *forgotten_lengths : forgotten_lengths.emplace();
   lengths.push_back(length);

@@ -13,7 +13,6 @@
 #include <optional>
 #include <vector>
 
-#include "core/base/level.h"
 #include "core/base/pack.h"
 
 namespace harbor {
@@ -127,7 +126,7 @@ struct Gaps {
   bool HasOpen() const;
   std::optional<OpenGaps> Unmeasured(PresentDate present) const;
 
-  void Add(Gap gap, SpellId spell_after, FormatLevel level = FormatLevel::kNewest);
+  void Add(Gap gap, SpellId spell_after);
   // Gives each open one of the `last` gaps an operator's bound, and yields how many those are.
   // Throws kInvalid.
   uint32_t Bound(uint32_t last, int64_t at_most_ms);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/base/level.h"
 #include "log/state/deadline.h"
 #include "log/state/gaps.h"
 

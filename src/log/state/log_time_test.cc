@@ -288,14 +288,15 @@ TEST(Gaps, ASlowAnswerAboutALaterSpellLengthensNone) {
   EXPECT_EQ(log.time.SureEnd(lease), log.time.now_ms + 1);
 }
 
-TEST(Gaps, StoreNoLengthsBelowTheirLevel) {
-  Gaps gaps;
-  while (gaps.forgotten == 0) {
-    gaps.Add({.length_ms = kMinute}, {}, FormatLevel::kCollections);
+// A log below level 3 stored only their sum.
+TEST(Gaps, ThatWereForgottenWithoutLengthsCountOnlyTowardsTheMost) {
+  Gaps gaps{.forgotten = 1, .forgotten_ms = kMinute};
+  while (gaps.forgotten < 3) {
+    gaps.Add({.length_ms = kMinute}, {});
+    const Lapse lapse = gaps.Since(0, {});
+    EXPECT_EQ(lapse.least_ms, (gaps.count() - 1) * kMinute);
+    EXPECT_EQ(lapse.most_ms, lapse.least_ms + kMinute);
   }
-  EXPECT_FALSE(gaps.forgotten_lengths);
-  const Lapse lapse = gaps.Since(0, {});
-  EXPECT_EQ(lapse.most_ms, lapse.least_ms + kMinute);
 }
 
 TEST(Gaps, ThatWereMeasuredTogetherDoubtNoMoreOnceTheyAreForgotten) {
@@ -308,16 +309,6 @@ TEST(Gaps, ThatWereMeasuredTogetherDoubtNoMoreOnceTheyAreForgotten) {
                                : log.Measure(log.time.gaps.remembered.size() - 1);
     ASSERT_EQ(log.time.Judge(lease), kLive);
   }
-}
-
-TEST(Stamps, BelowTheirLevelArePlainTimesThatKeepTheGivenDate) {
-  Watched log;
-  log.time.level = FormatLevel::kCollections;
-  log.Outage(10 * kMinute);
-  const WallMs date_ms = log.time.Date() - 5 * kMinute;
-  const WallMs stamp = StampOfDate(date_ms, log.time);
-  EXPECT_EQ(stamp, log.time.now_ms - 5 * kMinute);
-  EXPECT_EQ(DateOfStamp(stamp, log.time), date_ms);
 }
 
 TEST(Stamps, CountTheGapsThatAreForgotten) {

@@ -16,12 +16,11 @@ WallMs StampOfDate(WallMs date_ms, const LogTime& time) {
   const bool is_backdated = !gaps.remembered.empty() && at_ms <= gaps.remembered.back().at_ms;
   if (!is_backdated && time.level < FormatLevel::kContinuity) return at_ms;
   const bool fits = gaps.count() < kMostGaps && std::abs(at_ms) < kSpan / 2;
-  if (!fits || time.level < FormatLevel::kSafeguards) return at_ms;
+  if (!fits) return at_ms;
   return kCounted + gaps.count() * kSpan + kSpan / 2 + at_ms;
 }
 
 WallMs DateOfStamp(WallMs stamp, const LogTime& time) {
-  if (time.level < FormatLevel::kSafeguards) return stamp - time.ahead_of_date_ms;
   const auto is_before = [stamp](const Gap& gap) { return gap.at_ms < stamp; };
   WallMs at_ms = stamp;
   uint32_t passed = time.gaps.forgotten + std::ranges::count_if(time.gaps.remembered, is_before);

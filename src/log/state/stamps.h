@@ -11,7 +11,6 @@
 
 namespace harbor {
 
-// Below FormatLevel::kSafeguards, a stamp means what it does to 0.4.0, which counts no gap.
 WallMs StampOfDate(WallMs date_ms, const LogTime& time);
 inline WallMs StampOfNow(const LogTime& time) { return StampOfDate(time.Date(), time); }
 WallMs DateOfStamp(WallMs stamp, const LogTime& time);
