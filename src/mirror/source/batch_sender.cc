@@ -201,7 +201,7 @@ Task<> BatchSender::CollectReceipts() {
     confirmed_(held);
     const Duration round_trip = Now() - sent.at;
     NoteStage(sent.receipt ? "sink_trip" : "lander_trip", round_trip);
-    if (receipt.time) clocks_.HearSink(terms_->sink.name, *receipt.time, sent.at);
+    if (receipt.time) clocks_.HearSink(*receipt.time, sent.at);
     if (round_trip < kLeastPatience / 2) patience_ = kLeastPatience;
     if (sent.raw_bytes > kFullCommitBytes) link_is_quick_ = round_trip < kQuickLargeBatch;
     const Duration lag = 1ms * open_log_.executor.clock().AgeMs(sent.first_time_ms);
@@ -260,8 +260,7 @@ Task<bool> BatchSender::CheckInAt(Address sink, Position due, Instant deadline) 
   auto time = co_await Try(cluster_.network().Call(PeerAt(terms_->sink.name, sink), request,
                                                    {Priority::kCommit, timeout}));
   // One that waited for a connection or a takeover says little about the clocks.
-  if (time.ok() && *time && sink == terms_->sink.owner)
-    clocks_.HearSink(terms_->sink.name, **time, sent_at);
+  if (time.ok() && *time && sink == terms_->sink.owner) clocks_.HearSink(**time, sent_at);
   co_return time.ok();
 }
 

@@ -128,7 +128,7 @@ Task<> Shipper::Converse(Locate locate) {
 
   const Position shared = SharedPosition(sink, held);
   if (!IsKnownPeer()) co_return co_await RecordPeer();
-  if (sink.time && sink.takes_entries) sender_.clocks().HearSink(peer_.name, *sink.time, asked_at);
+  if (sink.time && sink.takes_entries) sender_.clocks().HearSink(*sink.time, asked_at);
   const PeerProgress::Answer answer{
       .shared = shared,
       .needs_seed = shared + 1 < FirstShippable(sink) || (sink.wants_rows && held > 0),

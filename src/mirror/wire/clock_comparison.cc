@@ -32,8 +32,7 @@ constexpr Duration kQuickTripWait = 15s;
 
 }  // namespace
 
-void ClockComparison::HearSink(const std::string& /*name*/, const SinkTime& sink,
-                               Instant asked_at) {
+void ClockComparison::HearSink(const SinkTime& sink, Instant asked_at) {
   ClusterClock& clock = open_log_.context.cluster.clock();
   if (!clock.agreed() || !Plausible(sink.site) || !Plausible(sink.leads) ||
       !Plausible(sink.error_ms) || sink.error_ms < 0) {

@@ -34,7 +34,7 @@ class ClockComparison {
  public:
   explicit ClockComparison(OpenLog& open_log) : open_log_(open_log) {}
 
-  void HearSink(const std::string& name, const SinkTime& sink, Instant asked_at);
+  void HearSink(const SinkTime& sink, Instant asked_at);
   std::optional<SourceTime> ForSink() const;
 
  private:

@@ -41,7 +41,7 @@ TEST(SteadyClock, IsComparedRightlyWhereverItsProcessIsPaused) {
     PausingLoop loop(owner.machine.loop(), readings);
     const sim::SimLoop::Entered pausing(loop);
     ClockComparison comparison(open_log);
-    comparison.HearSink("dr", sink, asked_at);
+    comparison.HearSink(sink, asked_at);
     EXPECT_LE(comparison.ForSink().value().site.steady_ms, 0) << readings;
   }
 }
