@@ -20,7 +20,6 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [A clone of a standby confirms what the original lacks](a-clone-confirms-for-the-original.md)
 - [A past that nothing running can tell from the present is served (no fix exists)](a-past-with-no-trace-in-reach-is-served.md)
 - [A site's fast clocks make an earlier promotion depose a later one](a-sites-clocks-order-promotions.md)
-- [Clocks that fall behind in an unwatched outage serve keys late (partly open)](clocks-behind-in-an-unwatched-outage.md)
 - [A full standby took no deletes, and trims what a consistent promotion needs (partly open)](full-standby-cannot-free-itself.md)
 - [Large values take a node past a small `storage.memory` (open)](large-values-pass-a-small-memory.md)
 - [A library can send a watched transaction where nothing is watched (narrowed)](library-sends-a-watched-transaction-elsewhere.md)
@@ -38,7 +37,6 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [`recover` waits for a node that was off while the others restarted (open)](roll-call-is-not-renewed-below-full-width.md)
 - [A second reseed is refused after it has stopped the mirror (open)](second-reseed-is-refused-too-late.md)
 - [A rebuild misses that a holder has changed its domain (open)](rebuild-misses-a-change-of-domain.md)
-- [A promoted peer forgot that the two sites' dates had differed](promoted-peer-forgets-that-the-dates-differed.md)
 - [After a restore of etcd, a former owner could move its rival's pointer](former-owner-moves-its-twins-pointer.md)
 
 ## 1. Role changes committed on stale checks
@@ -188,6 +186,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [A small hash took seconds to list, because of its own deleted fields](busy-small-hash-stalls-its-log.md)
 - [Deleting hashes outgrew the memory](deleting-hashes-outgrows-the-memory.md)
 - [Expired hashes piled up while their log was overloaded](expired-hashes-pile-up.md)
+- [A checkpoint in the middle of a flush kept a standby from trimming](checkpoint-in-a-flush-takes-a-place.md)
 - [Under overload, expired hashes piled up again](sweep-falls-behind-again.md)
 - [Catching up filled a standby with dead rows, and it stayed full](catching-up-fills-a-standby.md)
 - [Shipping took busy nodes for a full link, and lag grew without bound](window-takes-busy-nodes-for-a-full-link.md)
@@ -675,6 +674,8 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [Small steps of the clocks that added up to over a second were never followed](small-steps-add-up-unrecorded.md)
 - [A takeover just after a `rejoin` let the dropped fork back in](takeover-lets-a-dropped-fork-back-in.md)
 - [Too long a `settle-outage` expired keys early, for good](too-long-a-settled-outage.md)
+- [Clocks that fall behind in an unwatched outage serve keys late (no fix exists if they claim to be right)](clocks-behind-in-an-unwatched-outage.md)
+- [A step of the date after a measured outage shortened the next one](step-after-a-measured-outage-shortens-the-next.md)
 - [`PTTL` was about 110 ms short just after a site restarted](ttl-is-short-after-a-restart.md)
 - [Abandoned reads stopped all reads of a log](abandoned-reads-stop-all-reads.md)
 - [A backup followed the fork that `accept-loss` had given up](backup-follows-the-fork-of-an-accepted-loss.md)
