@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/members/placement/landing_streams.h"
 #include "cluster/members/placement/news.h"
 #include "cluster/members/placement/placement.h"
 #include "cluster/members/records/levels.h"
@@ -71,8 +72,7 @@ class RunningCore final : public Core {
     server_.Handle<RaiseGeneration>([this](auto request) { return membership_->Raise(request); });
     // Once it has registered, others may ping it before it has heard back.
     server_.Handle<Ping>([this](Ping ping) {
-      detector_.NotePing(ping);
-      return AnswerPing(cluster_, ping, health_ && health_->saturated());
+      return detector_.Answer(std::move(ping), health_ && health_->saturated());
     });
     server_.RefuseSuperseded([this](const Party& caller) { return cluster_.Superseded(caller); });
     surroundings_.network.Serve(&server_);
@@ -124,6 +124,7 @@ class RunningCore final : public Core {
     const auto left = co_await Try(FirstOf(HandOverEverything(), Pause(kLeaveTimeout)));
     if (!left.ok()) spdlog::warn("stopping without a handover: {}", left.error().what());
     co_await host_->Stop();
+    detector_.NoteLeft();
   }
 
   Task<> UntilDismissed() override { co_await dismissed_.Get(); }
@@ -183,7 +184,8 @@ class RunningCore final : public Core {
   Task<> HandOverEverything() {
     co_await membership_->AnnounceStop();
     co_await Sleep(kLeaveNotice);
-    while (host_->log_count() > 0) {
+    // A log that has closed is not held until it is claimed again.
+    while (host_->log_count() > 0 || OwnsAnyLog(cluster_.view(), cluster_.self())) {
       // Throws if so many are leaving that nobody could take the logs.
       PlaceNearSelf(cluster_);
       co_await host_->changed().WaitFor(100ms);

@@ -35,6 +35,8 @@ class LogWriter {
   bool stuck() const { return directory_.rests() || (open_->failed() && !spare_); }
   // Whether a stripe is on its way to the holders.
   bool is_committing() const { return is_committing_; }
+  // Whether it writes to the spare, and the directory does not say so yet.
+  bool is_moving() const { return left_.has_value(); }
   // How much is committed in the directory's open or spare extent.
   uint64_t LengthOf(const Extent& recorded) const;
   const Extent& open() const { return open_->extent(); }

@@ -47,14 +47,17 @@ Task<> OwnershipProof::ProveOnce() {
 }
 
 Task<> OwnershipProof::Round() {
+  const Duration patience = context_.options.slow_holder;
+  const Instant late = Now() + patience;
   // Before a successor serves, it leaves less than a quorum of the open extent unfenced.
   // It need not if the log rests, since its ends are then in etcd.
   if (writer_ != nullptr && !directory_.rests() &&
-      co_await HoldersVouch(context_.cluster, writer_->open(), context_.options.slow_holder)) {
+      co_await HoldersVouch(context_.cluster, writer_->open(), patience)) {
     co_return;
   }
   // The holders come first, so that etcd has any mark that they had made by then.
-  std::set<NodeId> unheard = co_await HearHolders();
+  // Later reads queue behind this round, so it waits for a silent holder only once.
+  std::set<NodeId> unheard = co_await HearHolders(std::max(late, Now() + patience / 10));
   const bool rules_out_an_heir = !MayHoldAStripe(context_.cluster.view(), unheard);
   co_await context_.claim.Confirm();
   // The runs come last, so that they show a restore from before etcd's answer.
@@ -66,14 +69,13 @@ Task<> OwnershipProof::Round() {
 }
 
 // Any holder may know of an heir. Yields the nodes that have not denied one. Throws kFenced.
-Task<std::set<NodeId>> OwnershipProof::HearHolders() {
+Task<std::set<NodeId>> OwnershipProof::HearHolders(Instant late) {
   const Extent extent = writer_ != nullptr ? writer_->open() : directory_.extents().back();
   Cluster& cluster = context_.cluster;
   std::set<NodeId> unheard;
   for (const auto& [id, member] : cluster.view().members) {
     if (id != cluster.self() && member.duty != Duty::kEvicted) unheard.insert(unheard.end(), id);
   }
-  std::set<NodeId> silent = unheard;  // Whatever answers are still to come.
   Gather<Empty> answers;
   for (const Holder& holder : extent.holders) {
     const Member* member = cluster.view().Find(holder.node);
@@ -81,18 +83,11 @@ Task<std::set<NodeId>> OwnershipProof::HearHolders() {
     // One that has restarted has forgotten its fence, but checked etcd before it joined.
     const VouchForOwner request{context_.claim.log(), context_.claim.epoch(), member->incarnation};
     answers.Add(Raw(holder.node), cluster.Call(holder.node, request, {Priority::kCommit}));
-    silent.erase(holder.node);
   }
-  const Instant late = Now() + context_.options.slow_holder;
-  // A late holder is awaited only while it can decide the matter.
-  const auto is_awaited = [&] {
-    return MayHoldAStripe(cluster.view(), unheard) && !MayHoldAStripe(cluster.view(), silent);
-  };
-  while (auto answer = co_await answers.Next(is_awaited() ? kNever : late)) {
+  while (auto answer = co_await answers.Next(late)) {
     if (answer->result.Is(Fault::kFenced)) *answer->result;
     const auto node = static_cast<NodeId>(answer->tag);
     if (answer->result.ok() || answer->result.Is(Fault::kIo)) unheard.erase(node);
-    if (unheard.contains(node)) silent.insert(node);
   }
   co_return unheard;
 }

@@ -22,7 +22,7 @@ class OwnershipProof {
  private:
   Task<> ProveOnce();
   Task<> Round();
-  Task<std::set<NodeId>> HearHolders();
+  Task<std::set<NodeId>> HearHolders(Instant late);
   Task<bool> HearOthers(std::set<NodeId> unheard);
   Task<> ProveAfterEtcdRestarts();
 

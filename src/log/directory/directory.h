@@ -25,6 +25,9 @@ class Directory {
   // held until then, even if the caller gives up.
   Future<> Commit(Edit edit, std::vector<Draft> drafts = {});
 
+  // Whether no edit or move is under way.
+  bool IsIdle() const { return queue_.empty() && !move_now_; }
+
   // Notes in etcd how far the directory and the log have come, so that disks which forget cannot
   // pass for a shorter log. Waits for as long as etcd is down. Throws kFenced.
   Task<> RecordMark();
@@ -59,7 +62,6 @@ class Directory {
     Promise<> committed;
   };
 
-  bool IsIdle() const { return queue_.empty() && !move_now_; }
   Task<> CommitEdits();
   Task<> WatchHolders();
   bool LetsHeirsGoFirst(Instant last_sound) const;

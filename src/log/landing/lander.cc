@@ -171,6 +171,14 @@ Future<> Lander::Enqueue(NewPiece batch) {
   return waiting_.back().receipt.future();
 }
 
+Task<> Lander::Quiesce() {
+  if (!context.writable()) co_return;
+  quiesced_ = co_await committing_.Lock();
+  while (writer->is_moving() || !directory->IsIdle()) {
+    co_await directory->changed().Wait();
+  }
+}
+
 void Lander::NoteLag(Duration lag) {
   if (lag < this->lag()) return;
   worst_lag_ = lag;

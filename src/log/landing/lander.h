@@ -26,6 +26,11 @@ class Lander : public LogStore {
   // As LandingHold::Void.
   void Void(LogId lost);
 
+  // Begins no more commits, and returns at a moment when no stripe is under way. If its ends were
+  // recorded short of what the holders have, its heir could not be sure of them, and every log of
+  // the stream would be taken over again.
+  Task<> Quiesce();
+
   // The worst lag that a source reported a moment ago, or 0.
   Duration lag() const;
   void NoteLag(Duration lag);
@@ -67,6 +72,7 @@ class Lander : public LogStore {
   Duration worst_lag_{};
   Instant worst_lag_at_{};
   Mutex committing_;
+  Mutex::Guard quiesced_;
   Signal arrived_;
   Signal held_more_;
   Scope tasks_;

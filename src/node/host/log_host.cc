@@ -290,9 +290,13 @@ Task<> LogHost::ClaimAndServe(LogId log, Held& held) {
     co_await RecordEnds(held);
   }
   *served;
+  const bool is_stopping = stopped_ || view().Find(self())->stopping;
+  if (held.lander && is_stopping && !context.LacksNodes()) {
+    co_await FirstOf(held.lander->Quiesce(), Pause(stopped_ ? kLastCommitWait : kHandOverWait));
+  }
   if (held.store() != nullptr) held.store()->repair->DeleteReleased();
   // The heir may be about to stop too, or hear too few holders to find the ends.
-  if (stopped_ || view().Find(self())->stopping || context.LacksNodes()) co_await RecordEnds(held);
+  if (is_stopping || stopped_ || context.LacksNodes()) co_await RecordEnds(held);
   if (stopped_) co_return;
   if (!held.open || !held.open->open_log.state().settings.TakesWrites()) held.Close();
   co_await context.claim.HandTo(held.heir);

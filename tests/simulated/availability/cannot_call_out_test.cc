@@ -41,6 +41,43 @@ TEST(CannotCallOut, ANodeWhoseCallsAreDroppedMarksItselfDown) {
 
 TEST(CannotCallOut, SoDoesOneWhoseCallsAreRefused) { ExpectItAloneToStayDown(6, /*refused=*/true); }
 
+TEST(CannotCallOut, ANodeThatCannotCallEtcdEitherLosesItsLogsWithinThreeSeconds) {
+  for (const size_t nodes : {4, 6, 12}) {
+    SCOPED_TRACE(nodes);
+    Scenario scenario(QuietSite({1, 2}, nodes));
+    Site& site = scenario.primary();
+    scenario.Write();
+    scenario.RunFor(3s);
+    const Node& broken = scenario.Owner(site);
+    site.etcd().cut_off = {broken.name()};
+    scenario.intercept = [&](const Scenario::Message& message) {
+      return Scenario::Fate{.lost = message.reply == nullptr && message.from.name == broken.name() &&
+                                    message.to.name != broken.name()};
+    };
+    const auto has_heir = [&] {
+      const Node* owner = site.Owner(Scenario::kLog);
+      return owner != nullptr && owner != &broken;
+    };
+    scenario.RunFor(3s);
+    ASSERT_TRUE(has_heir()) << scenario.Describe();
+    for (int looks = 0; looks < 50; ++looks) {
+      scenario.RunFor(300ms);
+      for (const View view = site.view(); const auto& [id, member] : view.members) {
+        ASSERT_EQ(member.up, id != broken.id()) << member.name;
+      }
+    }
+    scenario.Write();
+    site.etcd().cut_off.clear();
+    scenario.intercept = nullptr;
+    scenario.Await("it to return", [&] { return site.view().Find(broken.id())->up; });
+    for (int looks = 0; looks < 50; ++looks) {
+      scenario.RunFor(100ms);
+      ASSERT_TRUE(site.view().Find(broken.id())->up);
+    }
+    scenario.Finish();
+  }
+}
+
 TEST(CannotCallOut, ANodeWhosePathDropsLargeMessagesDoesNotReturnOnSmallOnes) {
   for (const bool inbound : {false, true}) {
     Scenario scenario(QuietSite({1, 2}, 6));

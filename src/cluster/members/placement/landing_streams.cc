@@ -183,6 +183,11 @@ std::vector<LogId> AllLogs(const View& view) {
   return all;
 }
 
+bool OwnsAnyLog(const View& view, NodeId node) {
+  return std::ranges::any_of(AllLogs(view),
+                             [&](LogId log) { return view.OwnerOf(log).node == node; });
+}
+
 std::vector<LogId> SharedStreamsFor(const View& view, NodeId sender) {
   const LogId first = Favourite(sender, FirstChoiceCount(view), [](LogId) { return true; });
   const auto is_apart = [&](LogId other) {

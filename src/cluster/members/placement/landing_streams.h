@@ -26,6 +26,8 @@ std::vector<LogId> ExistingStreams(const View& view);
 std::vector<LogId> LogsAndStreams(const View& view);
 // Those, and then the logs of the branches.
 std::vector<LogId> AllLogs(const View& view);
+// Of those.
+bool OwnsAnyLog(const View& view, NodeId node);
 
 // The two shared streams for the batches of one node, of this site or another: first choice, then
 // second. They may not exist yet. When nodes fail or streams move, only a second changes, so as to

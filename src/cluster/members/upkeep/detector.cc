@@ -4,8 +4,10 @@
 
 #include <algorithm>
 
+#include "cluster/members/placement/landing_streams.h"
 #include "cluster/members/placement/news.h"
 #include "core/runtime/promise.h"
+#include "core/runtime/ticks.h"
 
 namespace harbor {
 namespace {
@@ -22,6 +24,7 @@ constexpr size_t kJurors = 32;
 // More than a jumbo frame, since a path with the wrong MTU still passes small messages.
 constexpr size_t kDisputeBytes = 16 * kKiB;
 constexpr Duration kLongestDispute = 16s;
+constexpr std::string_view kCannotCallOut = "this node reaches no other, though they reach it";
 
 Duration LowerMedian(std::vector<Duration> times) {
   std::ranges::sort(times);
@@ -45,17 +48,20 @@ std::vector<NodeId> UpAfterSelf(const Cluster& cluster, size_t most, bool backwa
 
 }  // namespace
 
-Task<Pong> AnswerPing(const Cluster& cluster, Ping ping, bool saturated) {
+Task<Pong> Detector::Answer(Ping ping, bool saturated) {
+  if (cluster_.view().Find(ping.watcher) != nullptr) last_pings_[ping.watcher] = Now();
   if (ping.hold_ms > 0) co_await Sleep(1ms * ping.hold_ms);
-  co_return Pong{cluster.settings().generation, saturated, std::move(ping.echo)};
+  Pong pong{cluster_.settings().generation, saturated, std::move(ping.echo)};
+  if (is_mute() || (has_left_ && OwnsAnyLog(cluster_.view(), cluster_.self()))) pong.resigns = true;
+  co_return pong;
 }
 
 Task<> Detector::Run() {
   watched_ = {};
   // When a whole site starts, the others are only a moment behind.
   co_await Sleep(options_.silence_limit / 2);
-  co_await FirstOf(WatchSuccessor(0), WatchSuccessor(1), WatchSuccessor(2), DisputeBeingDown(),
-                   hail_.KeepAnswering());
+  co_await FirstOf(WatchSuccessor(0), WatchSuccessor(1), WatchSuccessor(2), WatchOwnCalls(),
+                   DisputeBeingDown(), hail_.KeepAnswering());
 }
 
 Duration Detector::lateness() const {
@@ -105,14 +111,15 @@ Task<> Detector::WatchSuccessor(size_t place) {
     const NodeId node = next[place];
     if (watched.node != node) watched = {.node = node};
     const Member member = *cluster_.view().Find(node);
-    if (const auto pong = co_await Probe(watched, HoldFor(node, place))) {
+    const std::optional<Pong> pong = co_await Probe(watched, HoldFor(node, place));
+    if (pong) {
       last_pong_ = Now();
       watched.saturated = pong->saturated;
       if (pong->generation > cluster_.settings().generation) co_return;
-      continue;
+      if (!pong->resigns.value_or(false)) continue;
     }
     cluster_.NoteFailure(node);
-    const bool own_fault = co_await CannotCallOut();
+    const bool own_fault = is_mute() || co_await CannotCallOut(options_.silence_limit);
     const auto marked = co_await Try(MarkDown(own_fault ? Self() : member));
     // Its neighbours may have died with it, so look at the next one at once.
     if (!marked.ok() || cluster_.view().Find(node)->up) co_await Sleep(options_.ping_interval);
@@ -209,10 +216,6 @@ Task<Testimony> Detector::Testify(Witness request) {
   co_return Testimony{answer && answer->result.ok(), Noise() / 1us};
 }
 
-void Detector::NotePing(const Ping& ping) {
-  if (cluster_.view().Find(ping.watcher) != nullptr) last_pings_[ping.watcher] = Now();
-}
-
 std::vector<NodeId> Detector::WatchersSince(Instant time) const {
   std::vector<NodeId> nodes;
   for (const auto& [node, at] : last_pings_) {
@@ -221,13 +224,24 @@ std::vector<NodeId> Detector::WatchersSince(Instant time) const {
   return nodes;
 }
 
+Task<> Detector::WatchOwnCalls() {
+  while (true) {
+    co_await SleepUntil(NextTick(options_.ping_interval));
+    if (!Self().up) found_mute_at_ = {};
+    // A node that is down, or alone, pings nobody.
+    if (is_mute() || Now() - std::min(watched_[0].due, Now()) < options_.ping_interval) continue;
+    if (!co_await CannotCallOut(options_.ping_interval)) continue;
+    found_mute_at_ = Now();
+    spdlog::error(kCannotCallOut);
+  }
+}
+
 // Nobody would accuse such a node, since it answers. It knows by watchers that it cannot reach
 // though they still ping it; with only one, the fault could as well be there.
-Task<bool> Detector::CannotCallOut() {
+Task<bool> Detector::CannotCallOut(Duration silence) {
   const Instant start = Now();
-  const Instant lately = start - options_.silence_limit;
-  const std::vector<NodeId> watchers = WatchersSince(lately);
-  if (last_pong_ > lately || watchers.size() < 2) co_return false;
+  const std::vector<NodeId> watchers = WatchersSince(start - options_.silence_limit);
+  if (last_pong_ > start - silence || watchers.size() < 2) co_return false;
   Gather<Pong> pings;
   for (const NodeId node : watchers) {
     pings.Add(0, cluster_.Call(node, Ping{}, {kPingPriority, options_.silence_limit}));
@@ -258,7 +272,7 @@ Task<> Detector::MarkDown(Member seen) {
        .get = {key, own_key}});
   if (!outcome.applied) co_return;
   spdlog::info("marked {} down", member.name);
-  if (key == own_key) spdlog::error("this node reaches no other, though they reach it");
+  if (key == own_key && !is_mute()) spdlog::error(kCannotCallOut);
   TellHeirs(cluster_, member.id(), outcome.got.at(0));
 }
 
@@ -273,7 +287,7 @@ Task<> Detector::DisputeBeingDown() {
     // A node that only some others can reach would otherwise flap at full speed.
     if (Now() - last_dispute > kLongestDispute) wait = options_.ping_interval;
     co_await Sleep(wait);
-    if (!co_await MayReturn()) continue;
+    if (has_left_ || !co_await MayReturn()) continue;
     Member self = Self();
     if (self.up || self.duty == Duty::kEvicted || self.incarnation != incarnation) continue;
     self.up = true;

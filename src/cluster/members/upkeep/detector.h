@@ -13,7 +13,9 @@ struct Pong {
   uint32_t generation = 0;  // That the node has joined.
   bool saturated = false;   // It has more work than it can do, and may stall without warning.
   Bytes echo;
-  HARBOR_FIELDS(generation, saturated, echo);
+  // It answers, but can serve none of its logs, and perhaps cannot tell etcd. Mark it down.
+  Added<bool> resigns;
+  HARBOR_FIELDS(generation, saturated, echo, resigns);
 };
 
 struct Ping {
@@ -26,8 +28,6 @@ struct Ping {
   Bytes echo;        // Comes back.
   HARBOR_FIELDS(hold_ms, watcher, echo);
 };
-
-Task<Pong> AnswerPing(const Cluster& cluster, Ping ping, bool saturated);
 
 struct Testimony {
   bool reached = false;
@@ -64,7 +64,9 @@ class Detector {
 
   // Ends on meeting a node of a later generation.
   Task<> Run();
-  void NotePing(const Ping& ping);
+  Task<Pong> Answer(Ping ping, bool saturated);
+  // This node opens no more logs. It resigns if etcd names it for one, and never disputes that.
+  void NoteLeft() { has_left_ = true; }
   void NoteWorking(NodeId node);
   // The nodes that ping this one.
   static std::vector<NodeId> Watchers(const Cluster& cluster);
@@ -99,7 +101,10 @@ class Detector {
   Task<> OutlastPatience(const Watched& watched);
   Task<Duration> PatienceOfWitnesses(NodeId node);
   std::vector<NodeId> WatchersSince(Instant time) const;
-  Task<bool> CannotCallOut();
+  Task<> WatchOwnCalls();
+  // False at once if it has had an answer within `silence`.
+  Task<bool> CannotCallOut(Duration silence);
+  bool is_mute() const { return found_mute_at_ > last_pong_; }
   Task<> MarkDown(Member seen);
   Task<> DisputeBeingDown();
   Task<bool> MayReturn();
@@ -111,6 +116,8 @@ class Detector {
   std::array<Watched, kWatched> watched_;
   Hail hail_{cluster_, 2 * longest_silence()};
   Instant last_pong_{};
+  Instant found_mute_at_{};  // Unable to call out. Forgotten once it is marked down.
+  bool has_left_ = false;
   std::map<NodeId, Instant> last_pings_;  // Of this node, by each watcher.
 };
 
