@@ -14,6 +14,7 @@
 #include "log/takeover/census_answers.h"
 #include "log/takeover/census_tree.h"
 #include "log/takeover/newcomers.h"
+#include "mirror/link/detours.h"
 #include "node/branches/branch_remains.h"
 #include "node/branches/branch_shedding.h"
 #include "node/health/health_watch.h"
@@ -38,7 +39,8 @@ class RunningCore final : public Core {
   RunningCore(Surroundings surroundings, CoreOptions options)
       : surroundings_(std::move(surroundings)),
         options_(std::move(options)),
-        cluster_(surroundings_.network, surroundings_.meta, options_.self.id(), {}),
+        network_(surroundings_.network, cluster_),
+        cluster_(network_, surroundings_.meta, options_.self.id(), {}),
         uplink_(cluster_, options_.listed_nodes, options_.relays),
         relay_(cluster_, uplink_, server_),
         follower_(cluster_, uplink_),
@@ -102,6 +104,7 @@ class RunningCore final : public Core {
         [this](IsAheadOfEtcd request) { return follower_.Answer(request, LatestBoundVersion()); });
     server_.Handle<GetNodeStatus>([this](GetNodeStatus) { return Ready(Status()); });
     server_.Handle<GetLevels>([this](GetLevels) { return Ready(LevelsOf(cluster_.view())); });
+    network_.HandleForwarding(server_);
     ServeLogRequests(server_, cluster_, *host_);
     primary_search_.emplace(cluster_, server_, [this] { return Source(); });
     scope_.Spawn(RunUntilDismissed());
@@ -115,7 +118,7 @@ class RunningCore final : public Core {
     const BlockStore::Usage usage = store_->usage();
     return {options_.self.name,    usage.disk_bytes,     usage.free_bytes,
             repairer_->counters(), host_->Status(),      store_->write_problem(),
-            host_->StreamStatus(), host_->BranchStatus()};
+            host_->StreamStatus(), host_->BranchStatus(), network_.Status()};
   }
 
   Task<std::optional<PrimaryMap>> FindPrimaryMap() override { return primary_search_->Find(); }
@@ -195,6 +198,7 @@ class RunningCore final : public Core {
   Surroundings surroundings_;
   CoreOptions options_;
   RpcServer server_;
+  Detours network_;
   Cluster cluster_;
   Uplink uplink_;
   EtcdRelay relay_;

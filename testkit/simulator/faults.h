@@ -78,6 +78,7 @@ class Faults {
   void Isolate(Site& site, Node& node);
   void SplitSite(Site& site, Node& node);
   void CutLink(Site& site, Node& node);
+  void CutPartOfLink(Site& site, Node& node, Site& other);
   void DegradeNetwork(Site& site, Node& node);
   void RerouteLink(Site& site, Node& node);
   void Straggle(Site& site, Node& node);

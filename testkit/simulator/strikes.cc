@@ -109,13 +109,30 @@ void Faults::Split(Site& site, const std::set<std::string>& side, bool outward, 
   });
 }
 
-void Faults::CutLink(Site& site, Node& /*node*/) {
+void Faults::CutLink(Site& site, Node& node) {
   sim::Fabric& fabric = deployment_.world().fabric();
-  const Site& other = rng_.Pick(deployment_.sites());
+  Site& other = rng_.Pick(deployment_.sites());
   if (&other == &site) return;
+  if (rng_.Chance(0.5)) return CutPartOfLink(site, node, other);
   fabric.CutOneWay(site.name(), other.name());
   if (rng_.Chance(0.6)) fabric.CutOneWay(other.name(), site.name());
   UndoLater([&fabric] { fabric.Heal(); });
+}
+
+// Some nodes lose their path to the other site, or to some of its nodes, in one direction or both.
+void Faults::CutPartOfLink(Site& site, Node& node, Site& other) {
+  sim::Fabric& fabric = deployment_.world().fabric();
+  std::string near = node.name();
+  for (size_t cuts = rng_.OneOf({1, 1, 2, 6}); cuts > 0; --cuts) {
+    const std::string far = rng_.Chance(0.7) ? other.name() : rng_.Pick(other.nodes()).name();
+    const bool outward = rng_.Chance(0.6);
+    spdlog::info("{} loses its path to or from {}", near, far);
+    if (outward) fabric.CutOneWay(near, far);
+    if (!outward || rng_.Chance(0.5)) fabric.CutOneWay(far, near);
+    near = rng_.Pick(site.nodes()).name();
+  }
+  // A detour takes a second or two to begin, and other faults should meet it.
+  UndoLater([this, &fabric] { UndoLater([&fabric] { fabric.Heal(); }); });
 }
 
 void Faults::DegradeNetwork(Site& /*site*/, Node& /*node*/) {

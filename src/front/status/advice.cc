@@ -6,6 +6,7 @@
 #include "cluster/members/placement/power_cuts.h"
 #include "front/status/clock_advice.h"
 #include "front/status/etcd_advice.h"
+#include "front/status/link_advice.h"
 #include "front/status/role_advice.h"
 #include "front/status/words.h"
 
@@ -506,6 +507,7 @@ std::vector<Advice> Advise(const Report& report) {
   for (const auto& [name, peer] : report.peers) {
     AdviseOnPeer(report, name, advice);
   }
+  advice.splice(advice.end(), AdviseOnLink(report));
   AdviseOnDisks(report, advice);
   AdviseOnBranches(report, advice);
   AdviseOnSlowDisks(report, advice);

@@ -10,6 +10,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 Json ToJson(const BackupReport& backup);
+Json ToJson(const DetourStatus& detour);
 Json ToJson(const NodeReport& node);
 Json ToJson(const LogPeerReport& peer);
 Json ToJson(const OpenGaps& gaps);
@@ -50,6 +51,11 @@ Json ToJson(const std::map<Key, T>& items) {
 // A member, under its own name.
 #define FIELD(object, member) {#member, ToJson((object).member)}
 
+Json ToJson(const DetourStatus& detour) {
+  return {FIELD(detour, peer),
+          {"unreached", detour.unreached.empty() ? Json(nullptr) : Json(detour.unreached)}};
+}
+
 Json ToJson(const NodeReport& node) {
   return {FIELD(node, name),
           {"state", NameOf(node.state)},
@@ -68,7 +74,8 @@ Json ToJson(const NodeReport& node) {
           FIELD(node, seconds_until_full),
           FIELD(node, clock_ahead_ms),
           FIELD(node, unwritable),
-          FIELD(node, certificate_expiry_ms)};
+          FIELD(node, certificate_expiry_ms),
+          FIELD(node, detours)};
 }
 
 Json ToJson(const LogPeerReport& peer) {

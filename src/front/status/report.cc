@@ -112,6 +112,7 @@ NodeReport ReportNode(const Survey& survey, NodeId id, const Member& member) {
   node.free_bytes = reading.status.free_bytes;
   node.problem = UnlessEmpty(reading.status.disk_problem);
   node.unwritable = node.problem.has_value();
+  if (reading.status.detours) node.detours = *reading.status.detours;
   node.certificate_expiry_ms = reading.certificate_expiry_ms;
   if (reading.fill_rate >= 1) {
     node.seconds_until_full = std::llround(reading.status.free_bytes / *reading.fill_rate);

@@ -41,6 +41,7 @@ struct NodeReport {
   std::optional<bool> unwritable;             // If so, `problem` has the error.
   std::optional<WallMs> certificate_expiry_ms;
   std::optional<std::string> machine;
+  std::vector<DetourStatus> detours;
 };
 
 struct LogPeerReport {

@@ -102,6 +102,8 @@ void AddNode(const Series& node, const NodeFigures& figures) {
              "Whether new data avoids this disk, since it kept commits waiting.");
   node.Gauge("harbor_disk_unwritable", !status.disk_problem.empty(),
              "Whether a write to this disk has lately failed, or hangs.");
+  node.Gauge("harbor_link_detours", status.detours ? status.detours->size() : 0,
+             "Peers, and nodes of peers, that this node reaches only through another node.");
   node.Gauge("harbor_certificate_expiry_timestamp_seconds",
              Seconds(figures.reading.certificate_expiry_ms),
              "When this node's certificate expires.");

@@ -6,6 +6,7 @@
 #include "log/directory/accepted_loss.h"
 #include "log/format/past_usage.h"
 #include "log/state/gaps.h"
+#include "mirror/wire/detour_status.h"
 #include "mirror/wire/peer_status.h"
 #include "storage/repair/repairer.h"
 
@@ -72,8 +73,9 @@ struct NodeStatus {
   std::vector<LogStatus> streams;  // The landing streams that it holds.
   std::vector<LogStatus> branch_logs;
   Added<FenceStatus> fence;
+  Added<std::vector<DetourStatus>> detours;
   HARBOR_FIELDS(name, disk_bytes, free_bytes, repair, logs, disk_problem, streams, branch_logs,
-                fence);
+                fence, detours);
 };
 
 struct GetNodeStatus {
