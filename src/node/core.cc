@@ -116,8 +116,8 @@ class RunningCore final : public Core {
 
   NodeStatus Status() override {
     const BlockStore::Usage usage = store_->usage();
-    return {options_.self.name,    usage.disk_bytes,     usage.free_bytes,
-            repairer_->counters(), host_->Status(),      store_->write_problem(),
+    return {options_.self.name,    usage.disk_bytes,      usage.free_bytes,
+            repairer_->counters(), host_->Status(),       store_->write_problem(),
             host_->StreamStatus(), host_->BranchStatus(), network_.Status()};
   }
 

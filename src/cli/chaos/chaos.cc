@@ -1,5 +1,7 @@
 #include "cli/chaos/chaos.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <csignal>
 
@@ -180,12 +182,20 @@ class Chaos {
   void CutLink(const std::atomic<bool>& over) {
     const Instant when = Now() + link_dice_.Between(2s, 12s);
     const Duration length = link_dice_.Between(100ms, 5s);
+    std::vector<std::string> cut{"link", "--cut"};
+    if (link_dice_.OneIn(2)) {
+      const Side& side = link_dice_.OneIn(3) ? *source_ : *standby_;
+      const std::vector<std::string> nodes = pair_.Names(side.name(), "node");
+      cut.insert(cut.end(), {"--node", link_dice_.Pick(nodes)});
+    }
+    if (link_dice_.OneIn(3))
+      cut.insert(cut.end(), {"--toward", link_dice_.OneIn(2) ? "dr" : "primary"});
     while (Now() < when) {
       if (over) return;
       std::this_thread::sleep_for(50ms);
     }
-    pair_.Note("cut the link");
-    pair_.OnFolder({"link", "--cut"});
+    pair_.Note(fmt::format("cut the link {}", fmt::join(cut.begin() + 2, cut.end(), " ")));
+    pair_.OnFolder(cut);
     std::this_thread::sleep_for(length);
     pair_.Note("heal the link");
     pair_.OnFolder({"link", "--heal"});

@@ -132,6 +132,20 @@ TEST_F(LinkShaperTest, ACutIsSilentAndLosesNothing) {
   EXPECT_EQ(received.get(), "held");
 }
 
+TEST_F(LinkShaperTest, APartialCutHoldsOnlyItsNodeAndDirection) {
+  tcp::socket caller = Call();
+  tcp::socket node = node_.accept();
+  state_.cut_node_port = node_.local_endpoint().port();
+  state_.cut_directions[LinkState::kToDr] = 1;
+  SendAndEnd(caller, "held").get();
+  SendAndEnd(node, "passes").get();
+  EXPECT_EQ(ReadToEnd(caller), "passes");
+  auto received = std::async(std::launch::async, [&] { return ReadToEnd(node); });
+  EXPECT_EQ(received.wait_for(200ms), std::future_status::timeout);
+  ++state_.cut_node_port;
+  EXPECT_EQ(received.get(), "held");
+}
+
 TEST_F(LinkShaperTest, ACallToADeadNodeIsClosed) {
   node_.close();
   tcp::socket caller = Call();

@@ -22,11 +22,17 @@ uint64_t LinkState::RoundTripUs(uint16_t node_port) const {
   return round_trip_us;
 }
 
+bool LinkState::IsPartlyCut(Direction direction, uint16_t node_port) const {
+  return cut_directions[direction] != 0 && (cut_node_port == 0 || cut_node_port == node_port);
+}
+
 std::string LinkState::Describe() const {
   const std::string cap = bytes_per_second == 0
                               ? "no cap"
                               : fmt::format("{:g} Mbit/s", bytes_per_second / kBytesPerMbit);
-  return fmt::format("{} ms round trip, {}{}", round_trip_us / 1000, cap, cut != 0 ? ", cut" : "");
+  std::string_view cuts = cut != 0 ? ", cut" : "";
+  if (cut_directions[kToDr] != 0 || cut_directions[kToPrimary] != 0) cuts = ", partly cut";
+  return fmt::format("{} ms round trip, {}{}", round_trip_us / 1000, cap, cuts);
 }
 
 std::shared_ptr<LinkState> MapLinkState(const std::filesystem::path& file) {

@@ -23,7 +23,11 @@ struct LinkState {
   std::atomic<uint64_t> cut;
   std::atomic<uint64_t> bytes_delivered[2];  // By direction.
   SlowPath slow_paths[2];                    // By the direction in which the node lies.
+  // A cut of only one node's connections, of only one direction, or both.
+  std::atomic<uint64_t> cut_node_port;  // 0 for all nodes.
+  std::atomic<uint64_t> cut_directions[2];
 
+  bool IsPartlyCut(Direction direction, uint16_t node_port) const;
   void SetMbit(double mbit);
   uint64_t RoundTripUs(uint16_t node_port) const;
   std::string Describe() const;

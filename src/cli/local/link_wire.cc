@@ -60,6 +60,10 @@ void LinkFlow::Arrive(Bytes bytes) {
 }
 
 void LinkFlow::Flush() {
+  if (wire_.IsPartlyCut(node_port_)) {
+    auto timer = std::make_shared<asio::steady_timer>(to_->get_executor(), LinkWire::kHealCheck);
+    return timer->async_wait([self = shared_from_this(), timer](error_code) { self->Flush(); });
+  }
   error_code error;
   while (!arrived_.empty() && !error) {
     const Bytes& front = arrived_.front();

@@ -59,6 +59,7 @@ class LinkWire {
   void Send(std::shared_ptr<LinkFlow> flow, Bytes bytes);
   // The most that one flow may hold: enough to fill the link alone.
   size_t WindowBytes() const;
+  bool IsPartlyCut(uint16_t node_port) const { return state_.IsPartlyCut(direction_, node_port); }
 
   // How often a cut link looks whether it has been healed.
   static constexpr Duration kHealCheck = 5ms;

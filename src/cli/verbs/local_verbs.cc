@@ -64,7 +64,12 @@ class Link : public Verb {
   void Declare(CLI::App& app) override {
     AddFolderOption(app, folder_);
     CLI::App& actions = *app.add_option_group("Actions")->require_option();
-    actions.add_flag("--cut", cut_, "Let nothing through, and tell nobody");
+    auto* cut = actions.add_flag("--cut", cut_, "Let nothing through, and tell nobody");
+    app.add_option("--node", cut_node_, "Cut only the other site's connections to this node")
+        ->needs(cut);
+    app.add_option("--toward", cut_toward_, "Cut only what travels to this site")
+        ->check(CLI::IsMember({"dr", "primary"}))
+        ->needs(cut);
     actions.add_flag("--heal", heal_, "End a cut")->excludes("--cut");
     actions.add_option("--mbit", mbit_, "One cap over all connections, each way; 0 is none")
         ->check(InRange(0.0, 1e6));
@@ -84,7 +89,7 @@ class Link : public Verb {
   int Run() override {
     const LocalPair pair(folder_);
     const std::shared_ptr<LinkState> link = pair.Link();
-    if (cut_ || heal_) link->cut = cut_ ? 1 : 0;
+    if (cut_ || heal_) CutOrHeal(pair, *link);
     if (mbit_) link->SetMbit(*mbit_);
     if (round_trip_ms_) link->round_trip_us = *round_trip_ms_ * 1000;
     if (!slow_node_.empty()) SlowPath(pair, *link);
@@ -106,9 +111,24 @@ class Link : public Verb {
   }
 
  private:
+  static const LocalPair::Process& FindNode(const LocalPair& pair, const std::string& name) {
+    const LocalPair::Process& process = pair.Find(name);
+    if (process.kind != LocalPair::Kind::kNode) Fail(Fault::kInvalid, "{} is no node", name);
+    return process;
+  }
+
+  // Each cut replaces the last.
+  void CutOrHeal(const LocalPair& pair, LinkState& link) const {
+    const bool is_partial = !cut_node_.empty() || !cut_toward_.empty();
+    link.cut_node_port =
+        cut_node_.empty() ? 0 : FindNode(pair, cut_node_).cluster->Node(cut_node_).port;
+    link.cut_directions[LinkState::kToDr] = is_partial && cut_toward_ != "primary" ? 1 : 0;
+    link.cut_directions[LinkState::kToPrimary] = is_partial && cut_toward_ != "dr" ? 1 : 0;
+    link.cut = cut_ && !is_partial ? 1 : 0;
+  }
+
   void SlowPath(const LocalPair& pair, LinkState& link) const {
-    const LocalPair::Process& process = pair.Find(slow_node_);
-    if (process.kind != LocalPair::Kind::kNode) Fail(Fault::kInvalid, "{} is no node", slow_node_);
+    const LocalPair::Process& process = FindNode(pair, slow_node_);
     const bool in_dr = process.cluster == &pair.configs().dr;
     LinkState::SlowPath& path = link.slow_paths[in_dr ? LinkState::kToDr : LinkState::kToPrimary];
     path.node_port = process.cluster->Node(slow_node_).port;
@@ -129,6 +149,8 @@ class Link : public Verb {
   bool heal_ = false;
   bool stats_ = false;
   bool serve_ = false;
+  std::string cut_node_;
+  std::string cut_toward_;
   std::string slow_node_;
   uint64_t slow_ms_ = 200;
   std::optional<double> mbit_;

@@ -43,8 +43,9 @@ std::list<Advice> AdviseOnLink(const Report& report) {
     if (!peer.unreached.empty()) {
       advice.push_back(
           {Severity::kWarning, "detour",
-           fmt::format("{} of {} cannot be reached from {}, so other nodes there pass the calls on.",
-                       Listed(peer.unreached), name, Listed(peer.missing_them)),
+           fmt::format(
+               "{} of {} cannot be reached from {}, so other nodes there pass the calls on.",
+               Listed(peer.unreached), name, Listed(peer.missing_them)),
            "Check the routes and firewall rules between them."});
     }
   }

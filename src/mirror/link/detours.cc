@@ -132,7 +132,8 @@ Task<> Detours::Review(PeerWays& peer, Way& way, Address address) {
     way.NoteReview();
     const Instant next = Now() + kReviewInterval;
     std::optional<Offer> offer;
-    if (way.detour()) offer = co_await FirstOffer(peer, address, std::vector(1, way.detour()->relay));
+    if (way.detour())
+      offer = co_await FirstOffer(peer, address, std::vector(1, way.detour()->relay));
     if (!offer) {
       offer = co_await FirstOffer(peer, address,
                                   address.empty() ? SomeFellows() : SomeDoors(peer, address));
@@ -234,7 +235,8 @@ void Detours::HandleForwarding(RpcServer& server) {
 Task<Reached> Detours::Answer(CheckLink request) {
   PeerWays& peer = WaysTo(request.peer);
   const Way& way = peer.whole;
-  if (way.detour() || (way.IsSilentFor(LateAfter(peer)) && Now() < way.used_at() + kSilenceCountsFor)) {
+  if (way.detour() ||
+      (way.IsSilentFor(LateAfter(peer)) && Now() < way.used_at() + kSilenceCountsFor)) {
     Fail(Fault::kUnreachable, "this node does not reach {} either", peer.name);
   }
   const std::vector<Address> heard = LastHeard(peer, 1, {});
@@ -246,7 +248,8 @@ Task<Reached> Detours::Answer(CheckLink request) {
 Task<Bytes> Detours::Answer(ForwardToPeer request) {
   PeerWays& peer = WaysTo(request.peer);
   // So no call goes round in a circle.
-  if (peer.whole.detour()) Fail(Fault::kUnreachable, "this node does not reach {} either", peer.name);
+  if (peer.whole.detour())
+    Fail(Fault::kUnreachable, "this node does not reach {} either", peer.name);
   return SendTo(peer, std::move(request.call)).Get();
 }
 

@@ -37,9 +37,9 @@ class Way {
 
   struct Detour {
     Relay relay;
-    Reached reached;          // What answered through it, and not directly.
-    Instant needed_at{};      // When that was last so.
-    int times_in_a_row = 1;   // 0 if the relay itself has since failed.
+    Reached reached;         // What answered through it, and not directly.
+    Instant needed_at{};     // When that was last so.
+    int times_in_a_row = 1;  // 0 if the relay itself has since failed.
   };
   const std::optional<Detour>& detour() const { return detour_; }
   // If the relay is a new one, the calls that are under way fail, so that their callers try again.

@@ -51,7 +51,8 @@ TEST(CannotCallOut, ANodeThatCannotCallEtcdEitherLosesItsLogsWithinThreeSeconds)
     const Node& broken = scenario.Owner(site);
     site.etcd().cut_off = {broken.name()};
     scenario.intercept = [&](const Scenario::Message& message) {
-      return Scenario::Fate{.lost = message.reply == nullptr && message.from.name == broken.name() &&
+      return Scenario::Fate{.lost = message.reply == nullptr &&
+                                    message.from.name == broken.name() &&
                                     message.to.name != broken.name()};
     };
     const auto has_heir = [&] {

@@ -101,10 +101,9 @@ class PartialCut : public testing::TestWithParam<std::tuple<Ways, bool>> {
   Ways ways_ = std::get<0>(GetParam());
   BusyPair pair_{PairOfLogs(/*lands=*/std::get<1>(GetParam()))};
 };
-INSTANTIATE_TEST_SUITE_P(, PartialCut,
-                         testing::Combine(testing::Values(Ways::kOutward, Ways::kInward,
-                                                          Ways::kBoth),
-                                          testing::Bool()));
+INSTANTIATE_TEST_SUITE_P(
+    , PartialCut,
+    testing::Combine(testing::Values(Ways::kOutward, Ways::kInward, Ways::kBoth), testing::Bool()));
 
 TEST_P(PartialCut, OfAPrimarysNodeIsGoneAround) {
   const std::string node = pair_.Owner(pair_.primary()).name();
