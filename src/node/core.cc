@@ -116,9 +116,15 @@ class RunningCore final : public Core {
 
   NodeStatus Status() override {
     const BlockStore::Usage usage = store_->usage();
-    return {options_.self.name,    usage.disk_bytes,      usage.free_bytes,
-            repairer_->counters(), host_->Status(),       store_->write_problem(),
-            host_->StreamStatus(), host_->BranchStatus(), network_.Status()};
+    return {.name = options_.self.name,
+            .disk_bytes = usage.disk_bytes,
+            .free_bytes = usage.free_bytes,
+            .repair = repairer_->counters(),
+            .logs = host_->Status(),
+            .disk_problem = store_->write_problem(),
+            .streams = host_->StreamStatus(),
+            .branch_logs = host_->BranchStatus(),
+            .detours = network_.Status()};
   }
 
   Task<std::optional<PrimaryMap>> FindPrimaryMap() override { return primary_search_->Find(); }

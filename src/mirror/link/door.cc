@@ -23,11 +23,14 @@ Task<Reached> OnCheckNode(Cluster& cluster, CheckNode request) {
 
 Task<Bytes> OnForward(Cluster& cluster, ForwardToNode request) {
   ForwardedCall& call = request.call;
-  if (call.method == ForwardToNode::kMethod) Fail(Fault::kRefused, "a call passes only one door");
+  if (!CrossesClusters(call.method) || call.method == ForwardToNode::kMethod) {
+    Fail(Fault::kRefused, "a peer's call of {} is not passed on", call.method);
+  }
   if (call.priority > Priority::kScrub) Fail(Fault::kInvalid, "the call has an unknown priority");
   call.timeout_ms = std::clamp<int64_t>(call.timeout_ms, 0, 1h / 1ms);
   return cluster.Call(LiveMemberAt(cluster, call.to).id(),
-                      CallFromPeer{std::move(call.method), std::move(call.body)}, call.options());
+                      CallFromPeer{std::move(call.method), std::move(call.body), request.signer},
+                      call.options());
 }
 
 }  // namespace
@@ -36,7 +39,8 @@ void ServeAsDoor(RpcServer& server, Cluster& cluster) {
   server.Handle<CheckNode>(std::bind_front(OnCheckNode, std::ref(cluster)));
   server.Handle<ForwardToNode>(std::bind_front(OnForward, std::ref(cluster)));
   server.Handle<CallFromPeer>([&server](CallFromPeer call) {
-    return server.Dispatch({}, std::move(call.method), std::move(call.body), Trust::kPeerCluster);
+    return server.Dispatch({}, std::move(call.method), std::move(call.body),
+                           std::move(call.signer));
   });
 }
 

@@ -59,6 +59,9 @@ struct ForwardToNode {
   using Reply = Bytes;
 
   ForwardedCall call;
+  Signer signer;  // Not sent: the door notes it.
+
+  void CheckSender(const Signer& caller) { signer = caller; }
   HARBOR_FIELDS(call);
 };
 
@@ -69,7 +72,8 @@ struct CallFromPeer {
 
   std::string method;
   Bytes body;
-  HARBOR_FIELDS(method, body);
+  Signer signer{Trust::kPeerCluster};
+  HARBOR_FIELDS(method, body, signer);
 };
 
 }  // namespace harbor
