@@ -30,7 +30,6 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [An upgrade from 0.3.0 can leave an outage unmeasured (open)](standby-from-0.3.0-has-no-lead.md)
 - [A wait in a later packet can confirm before its unawaited write (no fix exists)](wait-in-a-later-packet-misses-its-write.md)
 - [A receiver could stop its source's log (partly open)](a-receiver-stops-a-log.md)
-- [A backup lists times that a restore refuses (open)](backup-lists-times-that-it-refuses.md)
 - [A founder went on beside a silent node (partly open)](founder-goes-on-beside-a-silent-node.md)
 - [Many reads of thousands of keys pass a small memory (open)](long-reads-pass-a-small-memory.md)
 - [An old peer stops a primary again for a loss that it accepted (open)](old-peer-stops-a-primary-for-an-accepted-loss.md)
@@ -733,7 +732,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [A site that was put back ignored a peer that was added later](site-that-was-put-back-ignores-a-later-peer.md)
 - [Small nodes refused to move values that they had stored](small-nodes-refuse-stored-values.md)
 - [A receiver could stop its source's log (partly open)](a-receiver-stops-a-log.md)
-- [A backup lists times that a restore refuses (open)](backup-lists-times-that-it-refuses.md)
+- [A backup listed times that a restore refuses](backup-lists-times-that-it-refuses.md)
 - [Busy sites did not catch up after a restart](busy-sites-never-catch-up.md)
 - [An export from before a promotion named no filter](export-of-a-filtered-past-names-no-filter.md)
 - [A failover while a branch fills makes its keys expire early](failover-while-a-branch-fills-loses-its-time.md)

@@ -72,6 +72,8 @@ def main():
             restores = take_backups(pair.up(dr=14, logs=2, link_rtt_ms=2), folder)
         finally:
             pair.close()
+        for reserve in folder.glob("*/reserve"):  # It is large, and only random bytes.
+            reserve.unlink()
         (folder / "restores.json").write_text(json.dumps(restores))
         path = ROOT / "tests/processes/backups" / f"{version}.tar.xz"
         with tarfile.open(path, "w:xz") as archive:

@@ -1,4 +1,4 @@
-"""Backups that 0.4.0 took, two of which it would itself restore wrongly or not at all."""
+"""Backups that the releases took. 0.4.0 would itself restore two of them wrongly or not at all."""
 
 import json
 import tarfile
@@ -8,9 +8,10 @@ import pytest
 from harness import ROOT, harbor
 
 
+@pytest.mark.parametrize("release", ["0.4.0", "0.4.1"])
 @pytest.mark.parametrize("case", range(4))
-def test_a_backup_of_the_release_before_gives_what_its_last_run_covered(case, init_site, tmp_path):
-    with tarfile.open(ROOT / "tests/processes/backups/0.4.0.tar.xz") as archive:
+def test_a_backup_of_a_release_gives_what_its_last_run_covered(release, case, init_site, tmp_path):
+    with tarfile.open(ROOT / f"tests/processes/backups/{release}.tar.xz") as archive:
         archive.extractall(tmp_path)
     backup, options, value = json.loads((tmp_path / "restores.json").read_text())[case]
     harbor("backup", "verify", tmp_path / backup)

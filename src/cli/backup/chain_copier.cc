@@ -151,6 +151,9 @@ Task<> ChainCopier::CopyBase(LogId log) {
       chain.end_date_ms = term.DateOf(piece.start.time_ms);
       chain.dating =
           ChainDating{piece.start.time_ms, {}, WritingTime::Of(term, piece.start.time_ms)};
+      if (piece.level >= FormatLevel::kContinuity) {
+        chain.rulers = std::vector{RuledSpan{term.ruler, chain.end_date_ms, chain.end_date_ms}};
+      }
     } else if (!IsAsItWas(log, chain)) {
       continue;
     }
@@ -184,6 +187,7 @@ Task<> ChainCopier::Grow(LogId log, RoundId began) {
       settling_.Note(log, chain.base.ready, read->term, first_ms, last.time_ms);
     std::vector<Term> terms;
     if (read->term.id != chain.end.term) terms.push_back(read->term);
+    chain.NoteRuler(read->term, first_ms, last.time_ms);
     chain.Reach(read->term, last);
     if (chain.dating && chain.dating->steps.size() > kMostSteps) chain.dating.reset();
     chain.is_still = false;

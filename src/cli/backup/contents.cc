@@ -15,35 +15,6 @@ auto ProgressOf(const Chain& chain) {
                     BytesView(chain.base.next_row), chain.stage, chain.is_still);
 }
 
-// The union of their spans, in order.
-std::vector<DateSpan> SpansOf(const BackupContents& contents, LogId log) {
-  std::vector<DateSpan> spans;
-  for (const auto& [began, chain] : contents.chains.at(log)) {
-    if (contents.widenings.contains({log, began}) || contents.broken.contains({log, began}))
-      continue;
-    std::ranges::copy(chain.Spans(), std::back_inserter(spans));
-  }
-  std::ranges::sort(spans, {}, &DateSpan::from_ms);
-  std::vector<DateSpan> joined;
-  for (const DateSpan& span : spans) {
-    if (joined.empty() || joined.back().through_ms < span.from_ms) joined.push_back(span);
-    joined.back().through_ms = std::max(joined.back().through_ms, span.through_ms);
-  }
-  return joined;
-}
-
-std::vector<DateSpan> Common(std::span<const DateSpan> some, std::span<const DateSpan> others) {
-  std::vector<DateSpan> common;
-  for (const DateSpan& one : some) {
-    for (const DateSpan& other : others) {
-      const DateSpan both{std::max(one.from_ms, other.from_ms),
-                          std::min(one.through_ms, other.through_ms)};
-      if (both.from_ms <= both.through_ms) common.push_back(both);
-    }
-  }
-  return common;
-}
-
 Task<> ReadPrunings(ObjectStore& store, BackupContents& contents) {
   for (const auto& [name, size] : co_await store.List(kPruningFolder)) {
     if (!IsHorizonsName(name)) continue;
@@ -67,24 +38,6 @@ bool IsBehind(const Chain& newer, const Chain& older) {
 }
 
 }  // namespace
-
-std::vector<DateSpan> BackupContents::Restorable() const {
-  if (!source || chains.size() < source->logs) return {};
-  std::vector<DateSpan> common = {{INT64_MIN, INT64_MAX}};
-  for (const LogId log : std::views::keys(chains)) {
-    common = Common(common, SpansOf(*this, log));
-  }
-  return common;
-}
-
-std::optional<DateSpan> BackupContents::Latest() const {
-  std::vector<DateSpan> spans = Restorable();
-  if (spans.empty()) return std::nullopt;
-  const WallMs end_ms = Ends().value().from_ms - Chain::kMarginMs;
-  std::erase_if(spans, [end_ms](const DateSpan& span) { return span.from_ms > end_ms; });
-  if (spans.empty()) return std::nullopt;
-  return DateSpan{spans.back().from_ms, std::min(spans.back().through_ms, end_ms)};
-}
 
 std::string BackupContents::WhyNotRestorable() const {
   for (uint32_t log = 0; log < source.value().logs; ++log) {

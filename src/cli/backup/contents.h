@@ -19,7 +19,7 @@ struct BackupContents {
   std::set<uint64_t> renounced;  // Likewise.
   bool has_one_witness = true;   // The chains are as one agent of all logs saw them.
 
-  // When every log has a whole chain, in order.
+  // When every log has a whole chain and all followed one ruler, in order.
   std::vector<DateSpan> Restorable() const;
   // The one of those with the newest entries, which wrong clocks may have dated before others.
   std::optional<DateSpan> Latest() const;

@@ -11,6 +11,8 @@ namespace {
 
 // Decompress takes no more than a message.
 constexpr size_t kFrameBytes = 16 * kMiB;
+// Of one chain. Each manifest lists them.
+constexpr size_t kMostRuledSpans = 64;
 
 }  // namespace
 
@@ -73,6 +75,27 @@ std::vector<DateSpan> Chain::Spans() const {
     if (span.from_ms <= span.through_ms) spans.push_back(span);
   }
   return spans;
+}
+
+void Chain::NoteRuler(const Term& term, WallMs first_ms, WallMs last_ms) {
+  if (!rulers) return;
+  const WallMs first_date_ms = term.DateOf(first_ms);
+  const bool has_stepped =
+      dating && std::abs(term.DateOf(dating->end_ms) - end_date_ms) > kDateSlackMs;
+  if (ReignOf(term) != reign) {
+    // Once all logs have ended the old reign, they are at one moment until any begins the new.
+    rulers->push_back({RulerId{term.stamp}, end_date_ms, first_date_ms});
+  }
+  if (rulers->back().ruler != term.ruler || has_stepped ||
+      History{{term}}.HasLossAfter(end.position)) {
+    rulers->push_back({term.ruler, first_date_ms});
+  }
+  rulers->back().through_ms = term.DateOf(last_ms);
+  for (; rulers->size() > kMostRuledSpans; rulers->erase(rulers->begin() + 1)) {
+    const RuledSpan &first = rulers->at(0), &second = rulers->at(1);
+    rulers->front() = {RuledSpan::kAny, std::min(first.from_ms, second.from_ms),
+                       std::max(first.through_ms, second.through_ms)};
+  }
 }
 
 void Chain::Reach(const Term& term, Applied last) {

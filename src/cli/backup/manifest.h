@@ -88,6 +88,17 @@ struct ChainDating {
   HARBOR_FIELDS(end_ms, steps, of_end);
 };
 
+// Dates through which a log took its times by one ruler, and gave up no entry. A restore finds one
+// moment only where all logs did so by the same ruler.
+struct RuledSpan {
+  static constexpr RulerId kAny{};  // Nothing is known.
+
+  RulerId ruler{};
+  WallMs from_ms = 0;
+  WallMs through_ms = 0;
+  HARBOR_FIELDS(ruler, from_ms, through_ms);
+};
+
 struct Chain {
   enum class Stage : uint8_t { kCopying = 1, kGrowing = 2, kEnded = 3 };
 
@@ -105,6 +116,9 @@ struct Chain {
   FormatLevel level{};        // The least that a cluster needs to take it.
   Reign reign;                // Of its end.
   Added<ChainDating> dating;  // In chains that began at kSafeguards or later.
+  // In those that began at kContinuity or later, in the order of their entries.
+  // Invariant: no time is listed that a restore refuses for a change of ruler or a loss.
+  Added<std::vector<RuledSpan>> rulers;
 
   // Whether it gives the log's exact state at any position.
   bool IsWhole() const { return base.next_row.empty() && end.position >= base.ready.position; }
@@ -112,6 +126,8 @@ struct Chain {
   std::vector<DateSpan> Dates() const;
   // Those that it surely has.
   std::vector<DateSpan> Spans() const;
+  // Call it before Reach, with the time of the first entry too.
+  void NoteRuler(const Term& term, WallMs first_ms, WallMs last_ms);
   // Moves its end over entries of one term.
   void Reach(const Term& term, Applied last);
   // Whether its last entry was surely written before that of another of its reign. Dates decide
@@ -119,8 +135,8 @@ struct Chain {
   bool EndsBefore(const Chain& other) const;
   // Whether it is of a later reign, or of the same and has more keys.
   bool Outranks(const Chain& other) const;
-  HARBOR_FIELDS(began, latest, stage, base, end, end_date_ms, is_still, bytes, level, reign,
-                dating);
+  HARBOR_FIELDS(began, latest, stage, base, end, end_date_ms, is_still, bytes, level, reign, dating,
+                rulers);
 };
 
 // A chain that has only its end, to compare others with.

@@ -193,6 +193,9 @@ TEST(CoveredWrites, ATimeThatWasLostIsNotRestored) {
   const Backups::Mark after = run.Change(primary);
   run.Must(run.BackUpFrom(primary));
   ASSERT_EQ(run.ChainsOf(Scenario::kLog), 1);
+  for (const auto& [from_ms, through_ms] : run.Contents().Restorable()) {
+    EXPECT_TRUE(lost.date_ms < from_ms || through_ms < lost.date_ms);
+  }
   run.ExpectEntriesOf(primary);
   ASSERT_TRUE(FailedWith(run.Attempt(run.Restore({{lost.date_ms}})), Fault::kNotFound, "time"));
   RewriteAsLevel2(run);
@@ -495,7 +498,19 @@ TEST_F(UnnamedLoss, TheHistoryOfAnotherClusterRefusesItsTime) {
   EXPECT_TRUE(cut(after).ok());
 }
 
-TEST(OpenBug, ATimeThatIsListedIsRefusedIfTheNodeThatKeptTheTimeDiedThen) {
+// Yields how many times it has tried.
+size_t ExpectListedTimesRestored(Backups& run) {
+  size_t tried = 0;
+  for (const auto& [from_ms, through_ms] : run.Contents().Restorable()) {
+    for (WallMs date_ms = from_ms; date_ms <= through_ms; date_ms += 100, ++tried) {
+      EXPECT_TRUE(FindsPoint(run, date_ms)) << date_ms;
+    }
+    EXPECT_TRUE(FindsPoint(run, through_ms)) << through_ms;
+  }
+  return tried;
+}
+
+TEST(ListedTimes, LeaveOutThoseAtWhichTheNodeThatKeptTheTimeDied) {
   Backups run;
   run.Must(run.BackUp());
   for (Node& node : run.primary().nodes()) {
@@ -505,15 +520,21 @@ TEST(OpenBug, ATimeThatIsListedIsRefusedIfTheNodeThatKeptTheTimeDiedThen) {
     run.RunFor(3s);
   }
   run.Must(run.BackUp());
-  const BackupContents contents = run.Contents();
-  std::string refusal;
-  for (const auto& [from_ms, through_ms] : contents.Restorable()) {
-    for (WallMs date_ms = from_ms; date_ms <= through_ms; date_ms += 100) {
-      auto found = run.Attempt(FindRestorePoint(run.store, contents, {date_ms}, run.progress));
-      if (!found.ok() || found->Doubt()) refusal = found.ok() ? "in doubt" : found.error().what();
-    }
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal, ""), "did not all follow one clock");
+  EXPECT_GT(ExpectListedTimesRestored(run), 150);
+}
+
+TEST(ListedTimes, HaveThoseBetweenADisasterAndThePromotion) {
+  Backups run;
+  run.Must(run.BackUp());
+  const Backups::Mark last = run.Change(run.primary());
+  run.RunFor(2s);
+  run.world().fabric().Cut("primary", "dr");
+  run.RunFor(20s);
+  PromoteDr(run);
+  run.RunFor(3s);
+  run.Must(run.BackUp());
+  EXPECT_GT(ExpectListedTimesRestored(run), 200);
+  EXPECT_TRUE(FindsPoint(run, last.date_ms));
 }
 
 }  // namespace

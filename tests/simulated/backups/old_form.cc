@@ -25,6 +25,7 @@ void RewriteAsLevel2(Backups& run) {
   const auto lower = [](Chain& chain) {
     chain.level = FormatLevel{2};
     chain.dating.reset();
+    chain.rulers.reset();
   };
   RewriteManifests(run, lower, [](Term&) {});
   std::erase_if(run.store.objects, [](const auto& object) {
