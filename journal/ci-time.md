@@ -39,3 +39,4 @@ It no longer shows that one `checkpoint` is enough, which `RequestedCheckpoint.*
 The first `make check` failed in `OpenBugOfFullDisks.NothingIsFreedOnceNoMergeFits`, whose expected failure did not happen. It passed 400 runs on free cores, and failed 3 of 180 when six copies shared one core.
 The test takes the store's size after `Reclaim` as the size of the disk. That was 1.74 MB in nearly all good runs, and 1.92 MB in all three bad ones: replaced tables were still held, most likely by a probe, and their room later let a merge fit.
 It now lets the engine settle first. All of 600 crowded runs then measured 1.74 MB, and passed.
+A second test of that file failed once, by [a bug of the engine](bugs/probe-holds-the-room-for-merges.md).

@@ -145,6 +145,8 @@ void Compactor::Settle() {
 void Compactor::Reclaim() {
   std::unique_lock lock(mutex_);
   plan_.Clean(Cleaning::kEverySlice);
+  // A probe keeps the tables that it began with, whose room the next merge needs. No other starts.
+  WaitWhile(lock, [this] { return probing_ && plan_.cleaning() == Cleaning::kEverySlice; });
   StartWork();
   WaitWhile(lock, [this] { return plan_.cleaning() == Cleaning::kEverySlice; });
 }
@@ -262,7 +264,7 @@ void Compactor::GiveWay(const rocksdb::Status& failure,
 
 // Takes the table that was looked at longest ago, unless it is new or nothing was written since.
 void Compactor::StartProbe() {
-  if (probing_ || probes_allowed_ == 0) return;
+  if (probing_ || probes_allowed_ == 0 || plan_.cleaning() == Cleaning::kEverySlice) return;
   const TreeTable* stalest = nullptr;
   int its_level = 0;
   for (int level = 1; level < kLevels; ++level) {
