@@ -116,9 +116,8 @@ Task<> Operator::Rejoin(Site& site, Site& primary, bool reseed) {
     const std::optional<LogStatus> status = site.Status(log);
     return status && !status->seeding && status->last > 0;
   };
-  // A finalized site whose new copy is whole must need no such help.
-  const bool has_cause = console.settings().level < FormatLevel::kSafeguards ||
-                         !std::ranges::all_of(deployment_.logs(), is_refilled);
+  // A site whose new copy is whole must need no such help.
+  const bool has_cause = !std::ranges::all_of(deployment_.logs(), is_refilled);
   if (has_cause && problem.find("from before an earlier reseed") != std::string::npos) {
     const Branch* old = console.settings().branches.Named(kOldCopyBranch);
     if (old != nullptr) co_await DropBranch(console, *old);

@@ -143,12 +143,9 @@ void Rivalry::PromoteTwo() {
     return own.reign_starts ? own.reign_starts->front().then.measured_from : own.followed.stamp;
   };
   const bool is_guessed = measured_from(dr_) != measured_from(far);
-  const auto has_cause = [&](Site& site) {
-    return site.view().settings.level < FormatLevel::kSafeguards || MayHaveBooted(site, at_first);
-  };
   deployment_.verdict().Require(
-      !is_guessed || has_cause(dr_) || has_cause(far),
-      "a finalized site that has not booted guessed its promotion's stamp");
+      !is_guessed || MayHaveBooted(dr_, at_first) || MayHaveBooted(far, at_first),
+      "a site that has not booted guessed its promotion's stamp");
   Churn();
   Site& leader = far_leads ? far : dr_;
   Site& other = far_leads ? dr_ : far;

@@ -24,6 +24,11 @@ std::string NotCaughtUp() {
   return "it has not caught up since it was added, resumed or given a new primary, or lost entries";
 }
 
+// As after a restore from a backup. No other cluster can then have confirmed anything.
+bool HasOnlyOwnWrites(const Settings& own) {
+  return own.leader == own.name || (own.founder() == own.id && own.primaries.empty());
+}
+
 std::string WhyMayLack(const Settings& own, const Word& word, const LogDescription& log) {
   const auto is_past = [&](const Ruling& ruling) { return own.followed.Supersedes(ruling.reign); };
   const bool has_goal = log.catch_up && !is_past(log.catch_up->since);
@@ -38,7 +43,8 @@ std::string WhyMayLack(const Settings& own, const Word& word, const LogDescripti
   if (word ? is_past(word->ruled) : is_deposed && is_past(held)) {
     return "its latest primary has not been heard to wait for it";
   }
-  if (!word || word->primary == own.name) return "";
+  if (!word) return HasOnlyOwnWrites(own) ? "" : "no primary has been heard to wait for it";
+  if (word->primary == own.name) return "";
   // The word of one successor says nothing of what a rival has confirmed.
   const auto may_be_rival = [&](const Peer& peer) { return peer.name != word->primary; };
   if (is_deposed && is_past(held) && std::ranges::any_of(own.peers, may_be_rival)) {

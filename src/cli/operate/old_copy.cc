@@ -15,11 +15,11 @@ Task<> MakeOldCopy(Site& site, Reign source) {
   BranchOrder order{std::string(kOldCopyBranch), EndsOf(logs)};
   co_await site.Refresh();
   RequireRoomForBranch(site);
-  if (site.settings().level >= FormatLevel::kSafeguards) order.source_stamp = source.stamp;
+  order.source_stamp = source.stamp;
   const Branch branch = co_await MakeBranch(site, std::move(order));
   const auto filtered = std::ranges::find_if(
       logs, [](const LogDescription& log) { return !log.origin.filter.prefixes.empty(); });
-  if (filtered == logs.end() || site.settings().level < FormatLevel::kSafeguards) co_return;
+  if (filtered == logs.end()) co_return;
   const FilterNote note = {{branch.number, filtered->origin.filter}};
   co_await site.meta().Commit({.put = {{kFilterKey, PackMeta(note)}}});
 }

@@ -66,11 +66,7 @@ Task<FoundDirectory> FindEarlier(Network& network, const DirectorySearch& search
   if (!found.pointer) co_return found;
 
   if (stream.old) found.pointer->committed = stream.old->committed;
-  if (found.settings.level >= FormatLevel::kSafeguards) {
-    found.pointer->passed_over.emplace(passed_over.begin(), passed_over.end());
-  } else if (found.trace.empty()) {
-    found.trace = "it is back at the disks that have returned, but ran on without them";
-  }
+  found.pointer->passed_over.emplace(passed_over.begin(), passed_over.end());
   co_return found;
 }
 

@@ -237,8 +237,7 @@ class Reapplier {
       stream.Save();
     }
     const Deadline deadline = DeadlineOf(header.date_ms);
-    const bool is_hidden =
-        header.is_unfinished.value_or(false) && data_.time().level >= FormatLevel::kSafeguards;
+    const bool is_hidden = header.is_unfinished.value_or(false);
     data_.SetExpiry(header.key, is_hidden ? AsUnfinished(deadline) : deadline);
   }
 

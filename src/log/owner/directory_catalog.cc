@@ -47,7 +47,6 @@ std::vector<CopyId> DirectoryCatalog::noted_damage() const {
 }
 
 Task<> DirectoryCatalog::RecordDamage(std::vector<CopyId> extents) {
-  if (directory_.state().settings.level < FormatLevel::kSafeguards) co_return;
   if (!writable() || context_.LacksNodes()) co_return;
   co_await directory_.Commit({.damaged = std::move(extents)}).Get();
 }

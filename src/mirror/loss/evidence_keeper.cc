@@ -37,7 +37,7 @@ Task<> EvidenceKeeper::StoreWatermark() {
 
 Task<> EvidenceKeeper::Store(Filter filter, Position confirmed) {
   const DirectoryState& state = open_log_.state();
-  if (state.settings.level < FormatLevel::kSafeguards || !open_log_.context.writable()) co_return;
+  if (!open_log_.context.writable()) co_return;
   const PeerEvidence evidence{
       peer_.id, state.settings.era, std::move(filter), {confirmed, state.history.IdAt(confirmed)}};
   storing_ = {evidence,

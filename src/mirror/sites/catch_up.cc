@@ -42,8 +42,7 @@ bool NeedsGoal(const OpenLog& open_log, const Added<CatchUpGoal>& goal, bool wan
   const Settings& own = state.settings;
   if (!goal || !(wants_any || IsNewGoal(goal, state.catch_up, open_log.entries.last())))
     return false;
-  return own.TakesEntries() && own.followed == goal->since.reign &&
-         own.level >= FormatLevel::kSafeguards;
+  return own.TakesEntries() && own.followed == goal->since.reign;
 }
 
 }  // namespace harbor

@@ -94,9 +94,7 @@ Task<> Refresh(Cluster& cluster, Peer peer, std::vector<Address> rumoured = {}) 
 // Only a primary confirms writes. It notes them only once most are new, since each change of the
 // settings costs every log a commit.
 Task<> NoteNodes(Cluster& cluster, Peer peer) {
-  if (cluster.settings().level < FormatLevel::kSafeguards || !cluster.settings().TakesWrites()) {
-    co_return;
-  }
+  if (!cluster.settings().TakesWrites()) co_return;
   std::vector<NodeId> nodes;
   for (const AskForNodes::Reply& answer : co_await AskForKnownNodes(cluster, peer)) {
     nodes.push_back(answer.self);

@@ -24,7 +24,7 @@ constexpr Duration kInterval = 2s;
 Ages AgesNow(Cluster& cluster) { return AgesOf(cluster.settings(), cluster.clock().Read()); }
 
 bool LacksOwnAge(const Settings& settings, const SiteTime& now) {
-  return settings.TakesWrites() && settings.level >= FormatLevel::kSafeguards &&
+  return settings.TakesWrites() &&
          FindAge(AgesOf(settings, now), NewsOf(settings).latest) == nullptr;
 }
 
@@ -144,6 +144,20 @@ Task<> ForgetPastReigns(OpenLog& open_log) {
   return NoteInOwnSettings(open_log.context.cluster, forget);
 }
 
+// A reign from before an upgrade has no record of what it knew, and so would pass for the successor
+// of every reign of a lower era. It did know of those whose entries it holds.
+Task<> NoteReignsInLog(OpenLog& open_log) {
+  std::vector<Reign> held;
+  std::ranges::transform(open_log.state().history.terms, std::back_inserter(held),
+                         [](const Term& term) { return ReignOf(term); });
+  return NoteInOwnSettings(open_log.context.cluster, [held = std::move(held)](Settings& settings) {
+    const Reign latest = NewsOf(settings).latest;
+    if (settings.TakesWrites() && RecordOf(settings, latest).known.empty()) {
+      NoteKnown(settings, latest, held);
+    }
+  });
+}
+
 Task<> CompareWithAll(OpenLog& open_log) {
   Gather<> sites;
   for (Peer& site : KnownSites(open_log)) {
@@ -153,6 +167,7 @@ Task<> CompareWithAll(OpenLog& open_log) {
   // What fails is tried again in the next round.
   while (co_await sites.Next()) {
   }
+  std::ignore = co_await Try(NoteReignsInLog(open_log));
   std::ignore = co_await Try(ForgetPastReigns(open_log));
 }
 
@@ -169,8 +184,7 @@ void ServeAges(RpcServer& server, Cluster& cluster) {
 Task<> KeepComparingAges(OpenLog& open_log) {
   const auto standing = [&open_log] {
     const DirectoryState& state = open_log.state();
-    return std::tuple(state.settings.followed, state.settings.level, state.settings.demotions,
-                      state.origin.name);
+    return std::tuple(state.settings.followed, state.settings.demotions, state.origin.name);
   };
   // A site that is silent must not hold up the next round with the others.
   Scope rounds;
@@ -182,9 +196,7 @@ Task<> KeepComparingAges(OpenLog& open_log) {
     }
     if (standing() != before) interval = kFirstInterval;
     rounds.Spawn(ClaimIfOutranked(open_log));
-    if (open_log.context.cluster.settings().level >= FormatLevel::kSafeguards) {
-      rounds.Spawn(CompareWithAll(open_log));
-    }
+    rounds.Spawn(CompareWithAll(open_log));
   }
 }
 

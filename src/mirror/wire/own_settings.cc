@@ -33,15 +33,12 @@ Task<> ChangeOwnRole(Cluster& cluster, RoleEvent event) {
 
 bool IsInCharge(const Cluster& cluster) {
   const View& view = cluster.view();
-  const auto is_able = [](const Member& member) {
-    return member.Alive() && member.ceiling >= FormatLevel::kSafeguards;
-  };
   for (uint32_t log = 0; log < view.settings.logs; ++log) {
     const Member* owner = view.Find(view.OwnerOf(LogId{log}).node);
-    if (owner != nullptr && is_able(*owner)) return owner->id() == cluster.self();
+    if (owner != nullptr && owner->Alive()) return owner->id() == cluster.self();
   }
   for (const auto& [id, member] : view.members) {
-    if (is_able(member)) return id == cluster.self();
+    if (member.Alive()) return id == cluster.self();
   }
   return false;
 }

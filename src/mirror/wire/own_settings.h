@@ -16,8 +16,8 @@ Task<> NoteInOwnSettings(Cluster& cluster, std::function<void(Settings&)> change
 // The same for the role. Leaves etcd alone if the event changes nothing in this node's view.
 Task<> ChangeOwnRole(Cluster& cluster, RoleEvent event);
 
-// Whether this node makes the changes that nobody asks for. It is the first log's owner, unless
-// that is of a release that makes none. Two nodes may think so at once.
+// Whether this node makes the changes that nobody asks for. It is the first log's owner that
+// is alive, or else the first such node. Two nodes may think so at once.
 bool IsInCharge(const Cluster& cluster);
 
 }  // namespace harbor

@@ -149,13 +149,12 @@ Task<WriteOutcomes> WriteUnlessChanged(OpenLog& open_log, LogPoint since,
 }
 
 // It gets the deadline that it had, so no date decides its life.
-void PutBack(const HeldPart& held, FormatLevel level, Transaction& data) {
+void PutBack(const HeldPart& held, Transaction& data) {
   const auto& [part, deadline] = held;
   if (data.time().Judge(deadline) == LogTime::Fate::kExpired) return void(data.Delete(part.key));
   if (part.type == KeyType::kString) return data.SetString(part.key, part.value, deadline);
   StorePart(data, part);
-  const bool is_hidden = !part.last && level >= FormatLevel::kSafeguards;
-  const Deadline wanted = is_hidden ? AsUnfinished(deadline) : deadline;
+  const Deadline wanted = part.last ? deadline : AsUnfinished(deadline);
   if (data.Get(part.key).deadline != wanted) data.SetExpiry(part.key, wanted);
 }
 
@@ -171,8 +170,7 @@ Task<WriteOutcomes> AnswerRestoreParts(OpenLog& open_log, RestoreParts request) 
   for (HeldPart& held : request.writes) {
     held.part.expires_ms = 0;
     std::vector<Bytes> keys{held.part.key};
-    writes.push_back({std::move(keys),
-                      std::bind_front(PutBack, std::move(held), open_log.state().settings.level)});
+    writes.push_back({std::move(keys), std::bind_front(PutBack, std::move(held))});
   }
   return WriteUnlessChanged(open_log, request.since, std::move(writes));
 }

@@ -1,7 +1,5 @@
 #include "cli/operate/restore.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "cli/operate/frozen_branch.h"
 #include "cli/operate/key_source.h"
 #include "log/state/slot_note.h"
@@ -10,6 +8,7 @@
 #include "testkit/fakes/sample_keys.h"
 #include "testkit/simulator/command.h"
 #include "testkit/simulator/past_fixture.h"
+#include "testkit/simulator/upgrades.h"
 
 namespace harbor::simulate {
 namespace {
@@ -166,9 +165,9 @@ void SpoilALargeKeyThatExpires(BadDeploy& deploy, Duration life) {
   deploy.Set(deploy.primary(), kLarge, "bad");
 }
 
-void ExpectNoPartWithoutADeadline(const Plan& plan) {
+TEST(Restores, LeaveNoPartOfALargeKeyWithoutItsDeadline) {
   for (const Duration life : {3s, 3600s}) {
-    BadDeploy deploy(plan);
+    BadDeploy deploy;
     SpoilALargeKeyThatExpires(deploy, life);
     deploy.RunFor(4s);
     const auto command = deploy.RunTo(1);
@@ -183,13 +182,6 @@ void ExpectNoPartWithoutADeadline(const Plan& plan) {
     }
     EXPECT_EQ(deploy.restored.written, 1);
   }
-}
-
-TEST(Restores, LeaveNoPartOfALargeKeyWithoutItsDeadline) {
-  Plan plan = TwoLogs();
-  ExpectNoPartWithoutADeadline(plan);
-  plan.ceiling = FormatLevel{2};  // No mark of an unfinished key stands in for the deadline here.
-  ExpectNoPartWithoutADeadline(plan);
 }
 
 TEST(Restores, LeaveALargeKeyToExpireIfTheyAreKilled) {
@@ -260,18 +252,25 @@ TEST(Restores, ShowNoLargeKeyHalfDoneThoughTheyAreKilled) {
   }
 }
 
-TEST(OpenBug, ALargeKeyIsShownHalfRestoredUntilTheUpgradeIsFinalized) {
+TEST(Restores, ShowNoLargeKeyHalfDoneOnASiteThatCameFromBelowTheFloor) {
   Plan plan = TwoLogs();
-  plan.ceiling = FormatLevel{2};
+  plan.ceiling = kBelowFloor;
   BadDeploy deploy(plan, 1, /*has_large_key=*/true);
+  StopAndUpgrade(deploy.dr());
+  StopAndUpgrade(deploy.primary());
+  deploy.RunFor(10s);
   const uint64_t all = deploy.good.at(kLarge).digest.elements;
-  bool saw_a_part = false;
   const auto command = deploy.RunTo(1);
   for (command->Resume(); !command->ended(); deploy.RunFor(1ms)) {
-    deploy.Do(deploy.primary(), false,
-              [&](Transaction& data) { saw_a_part |= data.Get(kLarge).field_count % all != 0; });
+    deploy.Do(deploy.primary(), false, [&](Transaction& data) {
+      try {
+        EXPECT_EQ(data.Get(kLarge).field_count % all, 0);
+      } catch (const Error& error) {
+        EXPECT_TRUE(FailedWith(Result<>(error), Fault::kUnavailable, "partly restored"));
+      }
+    });
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(saw_a_part), "saw_a_part");
+  EXPECT_EQ(deploy.Contents(deploy.primary()), deploy.good);
 }
 
 TEST(Restores, ExpireNothingByADateThatHasJumped) {

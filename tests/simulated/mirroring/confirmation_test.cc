@@ -1,6 +1,5 @@
 // A watermark or a grant ends with its grounds.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/members/placement/landing_streams.h"
@@ -12,6 +11,7 @@
 #include "testkit/simulator/operator.h"
 #include "testkit/simulator/scenario.h"
 #include "testkit/simulator/storage_audit.h"
+#include "testkit/simulator/upgrades.h"
 
 namespace harbor::simulate {
 namespace {
@@ -213,18 +213,23 @@ TEST_F(ConfirmationByTwo, OneThatAcceptsALossWhileCutOffNeedsForce) {
   EXPECT_NE(scenario_.Attempt(Promote(console, {.dry_run = true}))->may_lack, "");
 }
 
-class OpenBugOfConfirmation : public Confirmation {
+class ConfirmationAfterAnUpgrade : public Confirmation {
  protected:
-  OpenBugOfConfirmation() : Confirmation(BeforeFinalizing()) {}
+  ConfirmationAfterAnUpgrade() : Confirmation(BelowFloor()) {
+    for (Site& site : scenario_.sites()) {
+      StopAndUpgrade(site);
+    }
+    scenario_.RunFor(15s);
+  }
 
-  static Plan BeforeFinalizing() {
+  static Plan BelowFloor() {
     Plan plan = QuietPair(Topology::kFanOut);
-    plan.ceiling = FormatLevel::kCollections;
+    plan.ceiling = kBelowFloor;
     return plan;
   }
 };
 
-TEST_F(OpenBugOfConfirmation, AStandbyThatIsGettingLostEntriesAgainNeedsNoForceBeforeFinalizing) {
+TEST_F(ConfirmationAfterAnUpgrade, AStandbyThatIsGettingLostEntriesAgainNeedsForce) {
   scenario_.monitor().AllowGoingBack(dr_);
   dr_.ledger(kLog).AllowGoingBack();
   dr_.Boot(scenario_.Owner(dr_));
@@ -237,7 +242,7 @@ TEST_F(OpenBugOfConfirmation, AStandbyThatIsGettingLostEntriesAgainNeedsNoForceB
   scenario_.RunFor(3s);
   Console console(dr_);
   const std::string objection = scenario_.Attempt(Promote(console, {.dry_run = true}))->may_lack;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(objection, ""), "objection");
+  EXPECT_NE(objection, "");
 }
 
 TEST(IdleRelay, ShowsNoWatermarkThatAConsistentPromotionHasDropped) {

@@ -337,6 +337,25 @@ TEST_F(TwoPromotionsInAnUpgrade, ASwitchoverAfterItDoesNotHideTheRival) {
   EXPECT_EQ(PrimariesAfterHealing(), "");
 }
 
+TEST_F(TwoPromotionsInAnUpgrade, NorDoesOneBeforeIt) {
+  *crowd.Run(crowd.Promote(earlier, /*force=*/false));
+  RejoinOldPrimary(earlier, later);
+  *crowd.Run(crowd.Switchover(earlier, scenario.primary()));
+  Upgrade(scenario);
+  *crowd.Run(crowd.Promote(later, /*force=*/true));
+  EXPECT_EQ(PrimariesAfterHealing(), "");
+}
+
+TEST(AReignFromBeforeTheUpgrade, GoesOnBesideThePrimaryThatItSucceeded) {
+  Scenario scenario(BeforeTheUpgrade());
+  Crowd crowd(scenario);
+  AwaitMirrored(scenario, scenario.primary());
+  *crowd.Run(crowd.Promote(scenario.dr(), /*force=*/true));
+  Upgrade(scenario);
+  scenario.RunFor(20s);
+  EXPECT_TRUE(scenario.dr().view().settings.TakesWrites());
+}
+
 TEST_F(TwoPromotionsInAnUpgrade, ADeposedPrimaryWithNoWordNeedsForce) {
   Upgrade(scenario, {"primary"});
   EXPECT_TRUE(FailedWith(PromoteDeposedPrimaryThatMissedTheWord(), Fault::kRefused, "may lack"));

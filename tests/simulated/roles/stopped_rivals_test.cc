@@ -4,6 +4,7 @@
 
 #include "testkit/simulator/clocks_fixture.h"
 #include "testkit/simulator/crowd.h"
+#include "testkit/simulator/upgrades.h"
 
 namespace harbor::simulate {
 namespace {
@@ -39,7 +40,7 @@ bool FirstPrimaryNeedsForce(FormatLevel level) {
 }
 
 TEST(StoppedRivals, TheFirstPrimaryNeedsForceBeforeFinalizing) {
-  EXPECT_TRUE(FirstPrimaryNeedsForce(FormatLevel::kCollections));
+  EXPECT_TRUE(FirstPrimaryNeedsForce(kLevelBelow));
 }
 
 TEST(StoppedRivals, TheFirstPrimaryNeedsForce) {

@@ -191,6 +191,15 @@ TEST_F(TwoStandbysInAnUpgrade, APausedOneNeedsForce) {
   EXPECT_EQ(Objection(scenario.dr()), "");
 }
 
+TEST_F(TwoStandbysInAnUpgrade, OneThatHasHeardNoWordNeedsForce) {
+  fabric.Cut("primary", "far");
+  fabric.Cut("dr", "far");
+  SetPaused(true);
+  StopAndUpgrade(far);
+  scenario.RunFor(15s);
+  EXPECT_THAT(Objection(far), HasSubstr("no primary has been heard to wait for it"));
+}
+
 TEST_F(TwoStandbysInAnUpgrade, APauseDoesNotOutlastAResumptionThatGaveNoWord) {
   SetPaused(true);
   Lose({SwapWord::kMethod});

@@ -52,7 +52,6 @@ const ReignAge* FindAge(std::span<const ReignAge> ages, const Reign& reign) {
 }
 
 void StoreAge(Settings& settings, const ReignAge& age, const SiteTime& now) {
-  if (settings.level < FormatLevel::kSafeguards) return;
   if (!settings.reign_starts) settings.reign_starts.emplace();
   std::erase_if(*settings.reign_starts,
                 [&](const ReignStart& start) { return start.then.reign == age.reign; });

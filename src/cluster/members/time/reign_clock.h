@@ -19,7 +19,7 @@ namespace harbor {
 std::vector<ReignAge> AgesOf(const Settings& settings, const SiteTime& now);
 const ReignAge* FindAge(std::span<const ReignAge> ages, const Reign& reign);
 
-// Replaces any age of that reign. Does nothing until the level allows it.
+// Replaces any age of that reign.
 void StoreAge(Settings& settings, const ReignAge& age, const SiteTime& now);
 void ForgetAgesExcept(Settings& settings, const Reign& one, const Reign& other);
 
