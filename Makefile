@@ -21,7 +21,7 @@ SANITIZED := base runtime erasure blocks stream state format commit execute sand
 
 .PHONY: all check test sanitize demo lint format snapshot fuzz deb bundle clean
 .PHONY: test-units test-simulated test-processes programs process-programs compile-commands
-.PHONY: lint-format lint-python lint-tidy
+.PHONY: lint-format lint-python lint-tidy previous-release
 .PHONY: build-packages test-packages lint-packages
 # Two runs of ninja in one folder would spoil each other's records.
 .NOTPARALLEL:
@@ -34,6 +34,12 @@ programs: $(BUILD)/build.ninja | test-packages
 
 process-programs: $(BUILD)/build.ninja tests/processes/clients/node_modules | test-packages
 	ninja -C $(BUILD) $(PROCESS_PROGRAMS)
+
+# The last release, for the test of rolling upgrades. A checkout without its commit skips that test.
+previous-release: $(BUILD)/harbor_previous
+
+$(BUILD)/harbor_previous: tests/processes/releases/previous-commit | build-packages
+	if git cat-file -e $$(cat $<); then tools/build-release $$(cat $<) $@; fi
 
 compile-commands: $(BUILD)/build.ninja
 	ninja -C $(BUILD) build.ninja
@@ -57,7 +63,7 @@ test-units: programs
 test-simulated: programs
 	$(CTEST) --label-exclude unit
 
-test-processes: process-programs
+test-processes: process-programs previous-release
 	HARBOR=$(BUILD)/harbor $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) --dist loadfile --durations 10
 
 sanitize: | test-packages

@@ -1,17 +1,24 @@
 """Stores data with a released build, and packs it for test_upgrade.py.
 
-    HARBOR=path/to/released/harbor python3 tests/processes/make_release_archive.py
+    HARBOR=path/to/released/harbor python3 tests/processes/make_release_archive.py [FOUNDER]
+
+tools/build-release makes such a build. FOUNDER is the release before it, which then creates the
+sites, so that they are not finalized.
 
 The archive has the nodes' folders, etcd's records, and what clients must read. It has no
-certificates, and no files of etcd's own, so neither time nor a new etcd spoils it.
+certificates, and no files of etcd's own, so neither time nor a new etcd spoils it. A second archive
+has a backup of DR.
 """
 
 import json
 import random
 import shutil
+import sys
 import tarfile
 import tempfile
+from dataclasses import replace
 from pathlib import Path
+from unittest.mock import patch
 
 from harness import ROOT, Site, harbor, wait_until
 from harness.etcd import Etcd
@@ -35,11 +42,25 @@ def etcd_of(site):
     return Etcd(site.processes("etcd")[0], site.tls_dir)
 
 
+def as_text(reply):
+    if isinstance(reply, list):
+        return [as_text(part) for part in reply]
+    return reply.decode() if isinstance(reply, bytes) else reply
+
+
+def read_collections(client):
+    reads = [("LRANGE", "list", 0, -1), ("SMISMEMBER", "set", *range(40)),
+             ("ZRANGE", "zset", 0, -1, "WITHSCORES"), ("XRANGE", "stream", "-", "+"),
+             ("XPENDING", "stream", "group")]
+    return as_text([client.call(*read) for read in reads])
+
+
 class Contents:
     def __init__(self, client):
         self._client = client
         self._random = random.Random(1)
         self.strings, self.hashes, self.deadlines = {}, {}, {}
+        client.call("XGROUP", "CREATE", "stream", "group", 0, "MKSTREAM")
 
     def _text(self):
         return self._random.randbytes(self._random.randrange(1, 50)).hex()
@@ -65,12 +86,20 @@ class Contents:
         for key in self._random.sample(live, 30):
             self.deadlines[key] = FAR_DEADLINE_MS + self._random.randrange(10**6)
             commands.append(("PEXPIREAT", key, self.deadlines[key]))
+        for number in self._random.sample(range(40), 12):
+            commands += [("RPUSH", "list", self._text()), ("SADD", "set", number),
+                         ("ZADD", "zset", number / 4, self._text()),
+                         ("XADD", "stream", "*", "field", self._text())]
+        commands += [("LPOP", "list", 3), ("SPOP", "set", 3), ("ZPOPMIN", "zset", 3)]
         replies = self._client.pipeline(commands)
         assert not any(isinstance(reply, Exception) for reply in replies), replies
+        self._client.pipeline([("XREADGROUP", "GROUP", "group", "worker", "COUNT", 5,
+                                "STREAMS", "stream", ">")], key="stream")
 
     def snapshot(self):
         return json.loads(json.dumps(
-            {"strings": self.strings, "hashes": self.hashes, "deadlines": self.deadlines}))
+            {"strings": self.strings, "hashes": self.hashes, "deadlines": self.deadlines,
+             "collections": read_collections(self._client)}))
 
 
 def kill_nodes(site):
@@ -87,6 +116,7 @@ def store(sites):
         contents.change()
         for standby in (dr, narrow):
             primary.wait_mirrored(standby.name)
+        dr.run("backup", "run", "--to", dr.dir / "backup")
         for site in sites.values() if into_tables else []:
             site.run("checkpoint")
     shipped = contents.snapshot()
@@ -104,8 +134,9 @@ def store(sites):
     contents.change()
     primary.run("checkpoint")
     contents.change()
+    written = contents.snapshot()
     kill_nodes(primary)
-    return {"primary": contents.snapshot(), "dr": shipped, "narrow": shipped}
+    return {"primary": written, "dr": shipped, "narrow": shipped}
 
 
 def anonymous(entry):
@@ -114,9 +145,8 @@ def anonymous(entry):
     return entry
 
 
-def pack(sites, held, folder):
-    version = harbor("--version").stdout.split()[-1]
-    path = ROOT / "tests/processes/releases" / f"{version}.tar.xz"
+def pack(sites, held, folder, file):
+    path = ROOT / "tests/processes/releases" / file
     with tarfile.open(path, "w:xz", preset=9) as archive:
         for name, site in sites.items():
             records = {key: value.hex() for key, value in etcd_of(site).records().items()}
@@ -126,9 +156,28 @@ def pack(sites, held, folder):
             for node in site.processes("node"):
                 if Path(node["data_dir"]).exists():
                     archive.add(node["data_dir"], node["name"], filter=anonymous)
+    with tarfile.open(ROOT / "tests/processes/backups" / file, "w:xz", preset=9) as archive:
+        (folder / "held.json").write_text(json.dumps(held["dr"]))
+        for name in ("backup", "held.json"):
+            archive.add(folder / name, name, filter=anonymous)
 
 
-def main():
+def found_with(founder, sites):
+    with patch("harness.site.harbor", replace(harbor, path=Path(founder).resolve())):
+        for site in sites.values():
+            site.start_all()
+    for site in sites.values():
+        kill_nodes(site)
+        for node in site.processes("node"):
+            site.start(node)
+    for site in sites.values():
+        site.wait_serving()
+        site.wait_all_up()
+
+
+def main(founder=None):
+    version = harbor("--version").stdout.split()[-1]
+    file = f"{version}-unfinalized.tar.xz" if founder else f"{version}.tar.xz"
     with tempfile.TemporaryDirectory() as scratch:
         folder = Path(scratch)
         sites = {name: Site(folder, name) for name in SHAPES}
@@ -136,13 +185,16 @@ def main():
             for name, site in sites.items():
                 site.run("init", "--base-port", BASE_PORTS[name], "--hosts", HOST,
                          "--domain-per-node", *init_arguments(name, folder))
-            for site in sites.values():
-                site.start_all()
-            pack(sites, store(sites), folder)
+            if founder:
+                found_with(founder, sites)
+            else:
+                for site in sites.values():
+                    site.start_all()
+            pack(sites, store(sites), folder, file)
         finally:
             for site in sites.values():
                 site.close()
 
 
 if __name__ == "__main__":
-    main()
+    main(*sys.argv[1:])

@@ -1,13 +1,29 @@
-"""Nodes of two releases serve together. The earlier is this tree with a lower ceiling."""
+"""The last release, built from its own commit by `make previous-release`, serves beside this."""
 
 import json
+import signal
+import subprocess
+from contextlib import contextmanager
 from dataclasses import replace
 
-from harness import HARBOR, Writer, harbor, wait_until
+import pytest
 
-BELOW = replace(harbor, path=HARBOR.with_name("harbor_below"))
-CEILINGS = {BELOW: 3, harbor: 4}
+from harness import HARBOR, ROOT, Writer, harbor, wait_until
+from harness.random_keys import RandomKeys
+
+PREVIOUS = replace(harbor, path=HARBOR.with_name("harbor_previous"))
+CEILINGS = {PREVIOUS: 3, harbor: 4}
 SITES = ("dr", "primary")
+
+
+@pytest.fixture(autouse=True)
+def previous_release():
+    if PREVIOUS.path.exists():
+        return
+    commit = (ROOT / "tests/processes/releases/previous-commit").read_text().strip()
+    if subprocess.run(["git", "cat-file", "-e", commit], cwd=ROOT).returncode != 0:
+        pytest.skip(f"this checkout lacks {commit}, the commit of the last release")
+    pytest.fail("run `make previous-release` first")
 
 
 def upgrade_status(pair, site):
@@ -32,55 +48,110 @@ def roll(program, pair, names, writer, end):
         writer.wait_for_more(20)
 
 
-def assert_both_hold(pair, source, peer, *writers):
-    pair.wait_mirrored(source, peer)
-    for site in SITES:
-        for writer in writers:
-            pair.assert_holds(site, writer.acknowledged)
+class Load:
+    """Payments, and keys of every type. It remembers all that was acknowledged."""
+
+    def __init__(self, pair, folder):
+        self._pair, self._folder = pair, folder
+        self._writers, self._records = [], []
+        self._groups = [RandomKeys(seed) for seed in range(4)]
+        self._held = {}
+
+    @contextmanager
+    def on(self, site):
+        name = f"phase-{len(self._records)}"
+        record, log = self._folder / f"{name}.rec", self._folder / f"{name}.log"
+        cluster = self._pair.cluster(site)
+        idle = sum(wait_until(cluster.ends))
+        bench = harbor.launch(log, "bench", "-c", self._pair.config(site), "--rate", 1000,
+                              "--seconds", 3600, "--lag", "none", "--record", record, "--json")
+        try:
+            wait_until(lambda: sum(cluster.ends() or []) > idle + 200, "the bench's writes")
+            with Writer(self._pair.client(site), name) as writer:
+                yield writer
+        finally:
+            bench.send_signal(signal.SIGINT)
+            bench.wait()
+        assert bench.returncode == 0, log.read_text()
+        assert writer.error_replies == []
+        self._writers.append(writer)
+        self._records.append(record)
+        for keys in self._groups:
+            keys.write(self._pair.client(site), 100)
+        self._held = self._read(site)
+
+    def _read(self, site):
+        client = self._pair.client(site)
+        return [keys.read(client) for keys in self._groups]
+
+    def assert_held_by(self, site):
+        for writer in self._writers:
+            self._pair.assert_holds(site, writer.acknowledged)
+        for record in self._records:
+            harbor("bench", "-c", self._pair.config(site), "--check", record, "--acknowledged")
+        assert self._read(site) == self._held
+
+    def assert_mirrored(self, source, peer):
+        self._pair.wait_mirrored(source, peer)
+        for site in (source, peer):
+            self.assert_held_by(site)
 
 
-def test_a_pair_rolls_forward_back_and_forward_under_load(start_pair, tmp_path):
-    pair = start_pair(BELOW.path, dr=15, logs=4)
+def test_a_pair_rolls_forward_back_and_forward_under_load(start_pair, init_site, tmp_path):
+    pair = start_pair(PREVIOUS.path, dr=15, logs=4)
     nodes = pair.names("dr") + pair.names("primary")
+    load, backup, export = Load(pair, tmp_path), tmp_path / "backup", tmp_path / "lost.jsonl"
+    with load.on("primary"):
+        PREVIOUS("backup", "run", "--to", backup, "-c", pair.config("dr"))
 
-    with Writer(pair.client("primary"), "forward") as forward:
-        roll(harbor, pair, nodes, forward, pair.stop)
-    assert forward.error_replies == []
-    assert forward.broken_connections <= len(pair.names("primary"))
+    with load.on("primary") as writer:
+        roll(harbor, pair, nodes, writer, pair.stop)
+    assert writer.broken_connections <= len(pair.names("primary"))
     for site in SITES:
         harbor("checkpoint", "-c", pair.config(site))
 
-    with Writer(pair.client("primary"), "back") as back:
-        roll(BELOW, pair, nodes, back, pair.kill)
-        roll(harbor, pair, nodes[::2], back, pair.kill)
-    assert back.error_replies == []
-    assert_both_hold(pair, "primary", "dr", forward, back)
+    with load.on("primary") as writer:
+        roll(PREVIOUS, pair, nodes, writer, pair.kill)
+    load.assert_mirrored("primary", "dr")
+    PREVIOUS("backup", "run", "--to", backup, "-c", pair.config("dr"))
+    with load.on("primary") as writer:
+        roll(harbor, pair, nodes[::2], writer, pair.kill)
+    load.assert_mirrored("primary", "dr")
     assert "dr-1, " in finalize(pair, "dr", "--force", expect=1).stderr
 
-    # Both sites are mixed, and each release's command does one half of a failover.
-    BELOW("promote", "--force", "--yes", "-c", pair.config("dr"))
-    with Writer(pair.client("dr"), "promoted") as promoted:
-        harbor("rejoin", "--from", "dr", "--export", tmp_path / "lost.jsonl",
-               "-c", pair.config("primary"))
-        roll(harbor, pair, nodes[1::2], promoted, pair.stop)
+    # Both sites are mixed. The earlier command fails over, and this one replays its export.
+    pair.link("--cut")
+    pair.client("primary").call("SET", "stranded", "1")
+    PREVIOUS("promote", "--yes", "-c", pair.config("dr"))
+    pair.link("--heal")
+    with load.on("dr") as writer:
+        PREVIOUS("rejoin", "--from", "dr", "--export", export, "-c", pair.config("primary"))
+        harbor("replay", export, "--yes", "-c", pair.config("dr"))
+        roll(harbor, pair, nodes[1::2], writer, pair.stop)
         assert "finalize it first" in finalize(pair, "dr", expect=1).stderr
         assert finalize(pair, "primary").stdout == "primary is now at level 4.\nFinalize dr next.\n"
         finalize(pair, "dr")
-        assert pair.client("dr").call("RPUSH", "list", "a") == 1
-        promoted.wait_for_more()
-    assert promoted.error_replies == []
-    assert promoted.broken_connections <= len(pair.names("dr")) // 2
-    assert_both_hold(pair, "dr", "primary", forward, back, promoted)
-    assert pair.client("primary").call("LRANGE", "list", 0, -1) == [b"a"]
+        writer.wait_for_more()
+    assert writer.broken_connections <= len(pair.names("dr")) // 2
+    load.assert_mirrored("dr", "primary")
+    pair.assert_holds("primary", {"stranded": b"1"})
     assert "already at level 4" in finalize(pair, "dr").stdout
+
+    # This release goes on with the earlier one's backup.
+    harbor("backup", "run", "--to", backup, "-c", pair.config("dr"))
+    new = init_site("new", "--role", "standby", "--code", "3x", "--nodes", 3, "--logs", 4)
+    new.start_all().run("backup", "restore", "--from", backup)
+    for record in tmp_path.glob("*.rec"):
+        new.run("bench", "--check", record, "--acknowledged")
 
     pair.stop("dr-0")
     for verb in (["node", "dr-0"], ["checkpoint"]):
-        assert "install a later release" in BELOW(*verb, "-c", pair.config("dr"), expect=1).stderr
+        refusal = PREVIOUS(*verb, "-c", pair.config("dr"), expect=1).stderr
+        assert "install a later release" in refusal
 
 
 def test_status_says_why_a_peer_at_a_lower_level_gets_nothing(start_pair):
-    pair = start_pair(BELOW.path, dr=14, logs=2)
+    pair = start_pair(PREVIOUS.path, dr=14, logs=2)
 
     def upgrade(site):
         pair.kill(*pair.names(site))
@@ -90,7 +161,7 @@ def test_status_says_why_a_peer_at_a_lower_level_gets_nothing(start_pair):
     upgrade("primary")
     assert upgrade_status(pair, "primary")["peers"] == {"dr": {"level": 3, "ceiling": 3}}
     assert "--force" in finalize(pair, "primary", expect=1).stderr
-    assert "later release than this command" in BELOW(
+    assert "later release than this command" in PREVIOUS(
         "upgrade", "finalize", "-c", pair.config("primary"), expect=1).stderr
     finalize(pair, "primary", "--force")
     pair.client("primary").call("SADD", "set", "a")

@@ -6,12 +6,13 @@ import time
 
 import pytest
 
-from harness import ROOT, ReplyError, wait_until
-from make_release_archive import SHAPES, etcd_of, init_arguments, kill_nodes
+from harness import ROOT, ReplyError, harbor, wait_until
+from make_release_archive import SHAPES, etcd_of, init_arguments, kill_nodes, read_collections
 
 ARCHIVES = sorted((ROOT / "tests/processes/releases").glob("*.tar.xz"))
-# From 0.4.0 on, a release serves beside the next.
-BEFORE_ROLLING = [path for path in ARCHIVES if path.name < "0.4.0"]
+BACKUPS = sorted((ROOT / "tests/processes/backups").glob("0.4.1*.tar.xz"))
+# Only a site at the floor serves beside this release.
+BELOW_FLOOR = [path for path in ARCHIVES if path.name != "0.4.1.tar.xz"]
 SEAL = b"\x02\xc1"
 # In 2100. The nodes boot then, after every archive was made, whatever this machine's date is.
 BOOT_DATE_MS = 4_102_444_800_000
@@ -53,6 +54,12 @@ def assert_holds(site, held):
     live = [key for key, value in {**held["strings"], **held["hashes"]}.items() if value]
     deadlines = client.pipeline([("PEXPIRETIME", key) for key in live])
     assert deadlines == [held["deadlines"].get(key, -1) for key in live]
+    if "collections" in held:
+        assert read_collections(client) == held["collections"]
+
+
+def level_of(site):
+    return json.loads(site.run("upgrade", "status", "--json").stdout)["level"]
 
 
 def is_sealed(site):
@@ -72,6 +79,7 @@ def test_a_released_builds_data_opens_whole(archive, init_site, tmp_path):
         start_etcd_with(site, held[name])
         start_nodes(site, held[name], skew_ms)
         assert_holds(site, held[name])
+        assert level_of(site) == 3
 
     # The standbys have other ports now, which has kept the backlog waiting.
     primary = sites["primary"]
@@ -88,6 +96,9 @@ def test_a_released_builds_data_opens_whole(archive, init_site, tmp_path):
         wait_until(lambda: is_sealed(site), f"checksums on the records of {site.name}")
         wait_until(lambda: site.status()["stripes"]["degraded"] == 0, f"{site.name} to be whole")
         assert json.loads(site.run("scrub", "--json").stdout)["ok"]
+    for site in sites.values():
+        site.run("upgrade", "finalize", "--force")
+        assert level_of(site) == 4
     kill_nodes(primary)
     dr.run("promote", "--yes")
     assert dr.client().call("SET", "after", "the upgrade") == "OK"
@@ -99,7 +110,7 @@ def test_a_released_builds_data_opens_whole(archive, init_site, tmp_path):
     assert_holds(dr, held["primary"])
 
 
-@pytest.mark.parametrize("archive", BEFORE_ROLLING, ids=lambda path: path.name)
+@pytest.mark.parametrize("archive", BELOW_FLOOR, ids=lambda path: path.name)
 def test_the_command_changes_no_cluster_that_an_earlier_release_last_ran(archive, init_site,
                                                                          tmp_path):
     site = init_site("dr", *init_arguments("dr", tmp_path))
@@ -113,3 +124,13 @@ def test_the_command_changes_no_cluster_that_an_earlier_release_last_ran(archive
         assert before == {key: value for key, value in etcd_of(site).records().items()
                           if not key.startswith("harbor/audit/")}
     assert "earlier release" in site.run("peer", "pause", "primary", expect=1).stderr
+
+
+@pytest.mark.parametrize("archive", BACKUPS, ids=lambda path: path.name)
+def test_a_released_builds_backup_restores_whole(archive, init_site, tmp_path):
+    with tarfile.open(archive) as packed:
+        packed.extractall(tmp_path)
+    harbor("backup", "verify", tmp_path / "backup")
+    new = init_site("new", "--role", "standby", "--code", "3x", "--nodes", 3, "--logs", 2)
+    new.start_all().run("backup", "restore", "--from", tmp_path / "backup")
+    assert_holds(new, json.loads((tmp_path / "held.json").read_text()))
