@@ -157,7 +157,7 @@ class TwoPromotions : public testing::Test {
   }
   void PromoteBoth() {
     for (Site* site : {&earlier, &later}) {
-      *crowd.Run(crowd.Promote(*site, /*force=*/false));
+      *crowd.Run(crowd.Promote(*site, force));
       scenario.RunFor(10s);
     }
   }
@@ -182,7 +182,7 @@ class TwoPromotions : public testing::Test {
     scenario.intercept = [](const Scenario::Message& message) {
       return Scenario::Fate{.lost = message.method == SwapWord::kMethod};
     };
-    *crowd.Run(crowd.Promote(earlier, /*force=*/false));
+    *crowd.Run(crowd.Promote(earlier, force));
     EXPECT_EQ(PrimariesAfterHealing(), earlier.name());
     for (const char* other : {"dr", "far"}) {
       scenario.world().fabric().Cut("primary", other);
@@ -199,6 +199,7 @@ class TwoPromotions : public testing::Test {
   Crowd crowd{scenario};
   Site& earlier = scenario.dr();
   Site& later = scenario.site("far");
+  bool force = false;  // For those two promotions.
 };
 
 TEST_F(TwoPromotions, TheEarlierDoesNotStandByBootingWithFastClocks) {
@@ -310,7 +311,10 @@ TEST_F(TwoPromotions, OneThatLostByMeasureStopsNoLaterGuess) {
 
 class TwoPromotionsInAnUpgrade : public TwoPromotions {
  protected:
-  TwoPromotionsInAnUpgrade() : TwoPromotions(BeforeTheUpgrade()) { Boot(earlier, 10min); }
+  TwoPromotionsInAnUpgrade() : TwoPromotions(BeforeTheUpgrade()) {
+    Boot(earlier, 10min);
+    force = true;  // A site below the floor has stored no word.
+  }
 };
 
 TEST_F(TwoPromotionsInAnUpgrade, BothStopIfTheyCameBeforeIt) {
@@ -329,7 +333,7 @@ TEST_F(TwoPromotionsInAnUpgrade, BothStopIfOnlyTheWinnerIsUpgraded) {
 }
 
 TEST_F(TwoPromotionsInAnUpgrade, ASwitchoverAfterItDoesNotHideTheRival) {
-  *crowd.Run(crowd.Promote(earlier, /*force=*/false));
+  *crowd.Run(crowd.Promote(earlier, /*force=*/true));
   Upgrade(scenario);
   RejoinOldPrimary(earlier, later);
   *crowd.Run(crowd.Switchover(earlier, scenario.primary()));
@@ -338,7 +342,7 @@ TEST_F(TwoPromotionsInAnUpgrade, ASwitchoverAfterItDoesNotHideTheRival) {
 }
 
 TEST_F(TwoPromotionsInAnUpgrade, NorDoesOneBeforeIt) {
-  *crowd.Run(crowd.Promote(earlier, /*force=*/false));
+  *crowd.Run(crowd.Promote(earlier, /*force=*/true));
   RejoinOldPrimary(earlier, later);
   *crowd.Run(crowd.Switchover(earlier, scenario.primary()));
   Upgrade(scenario);
