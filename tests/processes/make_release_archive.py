@@ -156,7 +156,7 @@ def pack(sites, held, folder, file):
             for node in site.processes("node"):
                 if Path(node["data_dir"]).exists():
                     archive.add(node["data_dir"], node["name"], filter=anonymous)
-    with tarfile.open(ROOT / "tests/processes/backups" / file, "w:xz", preset=9) as archive:
+    with tarfile.open(path.parent / "backups" / file, "w:xz", preset=9) as archive:
         (folder / "held.json").write_text(json.dumps(held["dr"]))
         for name in ("backup", "held.json"):
             archive.add(folder / name, name, filter=anonymous)

@@ -10,7 +10,7 @@ from harness import ROOT, ReplyError, harbor, wait_until
 from make_release_archive import SHAPES, etcd_of, init_arguments, kill_nodes, read_collections
 
 ARCHIVES = sorted((ROOT / "tests/processes/releases").glob("*.tar.xz"))
-BACKUPS = sorted((ROOT / "tests/processes/backups").glob("0.4.1*.tar.xz"))
+BACKUPS = sorted((ROOT / "tests/processes/releases/backups").glob("*.tar.xz"))
 # Only a site at the floor serves beside this release.
 BELOW_FLOOR = [path for path in ARCHIVES if path.name != "0.4.1.tar.xz"]
 SEAL = b"\x02\xc1"
