@@ -18,7 +18,7 @@ constexpr auto kForReceivers = std::to_array<std::string_view>(
 // otherwise than an unknown method, which a caller may take for a release that has nothing to say.
 constexpr auto kRetiredMethods =
     std::to_array<std::string_view>({"clients.copy_scans", "clients.map_reads", "clients.scans",
-                                     "clients.visits", "mirror.map_reads"});
+                                     "clients.visits", "log.settle_gaps", "mirror.map_reads"});
 
 template <class Id>
 bool Mismatch(Id named, Id actual) {

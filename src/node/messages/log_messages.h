@@ -100,17 +100,6 @@ struct BoundGaps {
   HARBOR_FIELDS(log, last, at_most_ms);
 };
 
-// What 0.4.1's `settle-outage` sends. Always kRefused, since it could expire keys early.
-struct SettleGaps {
-  static constexpr std::string_view kMethod = "log.settle_gaps";
-  using Reply = Empty;
-
-  LogId log{};
-  SpellId spell{};
-  std::optional<int64_t> outage_ms;
-  HARBOR_FIELDS(log, spell, outage_ms);
-};
-
 // Drops the entries after `last`; 0 empties the log. Only while the log has bound exactly this
 // version of the settings, with the role kDeposed. Answers kNotOwner until it is done.
 struct RewindLog {

@@ -298,11 +298,6 @@ Task<uint32_t> Bound(OpenLog& open_log, BoundGaps request) {
   co_return bounded;
 }
 
-Task<Empty> RefuseToSettle(SettleGaps /*request*/) {
-  Fail(Fault::kRefused, "outages are no longer settled; see `harbor outage --help` in 0.5.0");
-  co_return {};
-}
-
 Task<Empty> Rewind(OpenLog& open_log, RewindLog request) {
   if (open_log.state().settings.role.cut_ms() != 0 && request.last < open_log.entries.last()) {
     co_await GiveNoticeOfLoss(open_log.context.cluster, open_log.id(), open_log.state().origin);
@@ -376,7 +371,6 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   server.Handle<ScrubLog>([&host](ScrubLog request) { return OnScrub(host, request); });
   server.Handle<CheckpointLog>(
       [&host](CheckpointLog request) { return OnCheckpoint(host, request); });
-  server.Handle<SettleGaps>(RefuseToSettle);
   HandleInLog(server, host, ReadEntries);
   HandleInLog(server, host, Describe);
   HandleInLog(server, host, FindPosition);

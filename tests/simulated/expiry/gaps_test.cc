@@ -294,6 +294,16 @@ TEST(Gap, FromBeforeFinalizingHasNoBoundIfClocksDifferedUntilAnOperatorGivesOneA
   EXPECT_EQ(clocks.FateOf(dr, "lease"), kLive);
 }
 
+// As 0.4.1's `settle-outage` sends it.
+struct SettleGaps {
+  static constexpr std::string_view kMethod = "log.settle_gaps";
+  using Reply = Empty;
+
+  LogId log{};
+  SpellId spell{};
+  HARBOR_FIELDS(log, spell);
+};
+
 TEST(Gap, IsNotSettledForAnEarlierReleasesVerb) {
   PowerCut cut(Topology::kAlone);
   cut.BootPrimary(2h);
