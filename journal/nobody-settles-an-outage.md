@@ -52,6 +52,13 @@ The flag now follows the clocks in reach. It no longer waits until every peer ha
 - **NTP's status has its own file,** not a bit in `clock`. 0.4.1 refuses a `clock` file with a new field, and would lose its steady time on the way back. The file names a boot, so a clock that loses its server later is still believed.
 - **A key's bound now begins at its first open gap.** It began at its first gap of any kind, so a step of the date after a measured outage shortened the next one. See `Gaps.AStepOfTheDateAfterAMeasuredOneDoesNotShortenTheNext`.
 
+## What was checked
+
+- The NTP check, the earliest dates, the count in stamps and the new start of a bound were each taken out again, and their tests failed.
+- `ExpiryStories` ran 50 seeds each of boots that await NTP, an operator with true bounds, and one with any bound under any jumps. No key was early or came back.
+- The released 0.4.1 stored one settled and one open outage. This tree gave the same answers and dates, refused 0.4.1's `settle-outage`, added an outage, and 0.4.1 then opened the site again.
+- `adjtimex` itself was not seen to change, since no test may set this machine's clock. The simulator stands in for it.
+
 ## What it gives up
 
 - An operator can no longer end the errors by making keys nil. The choices are to wait, to `DEL`, or to serve them late with `--at-most 0`. After a restore of a backup that is a week old, a key that had a day left gives errors for a day, and `export --rdb` is refused as long.
