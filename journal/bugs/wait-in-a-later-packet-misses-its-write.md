@@ -26,6 +26,8 @@ The second case could be made an error. But it has the bytes of a correct client
 In a second run the client never wrote at the old site, and waits for another connection's write to that key at the new one, which also happens in the first run. No living node can tell the runs apart, and the second wait must succeed.
 `HARBOR.WAIT` with an era names what the bare wait leaves out.
 
+Since 0.5.0, [a wait can name its write](../waits-name-their-write.md), and neither argument applies to that form.
+
 Within an era, a caller that awaits the write's reply is safe. So is a [confirming user](../confirming-users.md), which sends no wait: `ConfirmingTest.ALibrarysUnseenRetryCarriesItsOwnConfirmation` runs both cases.
 That is a way around the bug, and no fix of the waits. Only removing them would close it, and that would break programs which use them safely.
 

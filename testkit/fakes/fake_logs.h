@@ -140,7 +140,7 @@ class FakeLog final : public ServedLog {
     return position <= last() ? std::prev(store_.terms.upper_bound(position))->second : TermId{};
   }
 
-  bool HasDropped(Position position) const override {
+  bool MayHaveForkedBy(Position position) const override {
     return store_.forked_at && *store_.forked_at <= position;
   }
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import wait_until
+from harness import ReplyError, wait_until
 from harness.waiting import mark
 
 
@@ -32,6 +32,21 @@ def test_a_promoted_filtered_peer_does_not_stop_the_primary(sites):
     east.run("peer", "add", "audit", "--prefix", "pay:")
     assert promote_and_meet(east, audit) == "primary"
     assert east.client().call("GET", "card:1") == b"4111"
+
+
+def test_a_promoted_filtered_peer_confirms_no_entry_that_its_filter_emptied(sites):
+    east, audit = sites
+    script = "redis.call('SET', KEYS[1], 1) return redis.call('HARBOR.ENTRY', KEYS[1])"
+    east.run("peer", "add", "audit", "--prefix", "pay:")
+    client = east.client()
+    entries = {key: client.call("EVAL", script, 1, key, key=key) for key in ("card:2", "pay:2")}
+    wait_until(lambda: client.call("HARBOR.WAIT", "pay:2", 500, "ENTRY", entries["pay:2"]) == 1)
+    assert client.call("HARBOR.WAIT", "card:2", 500, "ENTRY", entries["card:2"]) == 0
+    promote_and_meet(east, audit)
+    client = audit.client()
+    assert client.call("HARBOR.WAIT", "pay:2", 100, "ENTRY", entries["pay:2"]) == 0
+    with pytest.raises(ReplyError, match="STALEERA"):
+        client.call("HARBOR.WAIT", "card:2", 100, "ENTRY", entries["card:2"])
 
 
 def test_a_promoted_filtered_peer_can_rejoin(sites):

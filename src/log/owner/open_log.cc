@@ -82,9 +82,14 @@ class OpenLog::Served final : public ServedLog {
     return position <= committed() ? open_log_->state().history.IdAt(position) : TermId{};
   }
 
-  bool HasDropped(Position position) const override {
+  bool MayHaveForkedBy(Position position) const override {
     if (closed()) Fail(Fault::kNotOwner, "the log has moved to another node");
     return open_log_->state().MayHaveForkedBy(position);
+  }
+
+  bool KeptKeyAt(BytesView key, Position position) const override {
+    if (closed()) Fail(Fault::kNotOwner, "the log has moved to another node");
+    return open_log_->state().KeptKeyAt(key, position);
   }
 
   LogTime DatesAt(Position position, WallMs time_ms) const override {

@@ -38,8 +38,9 @@ class ServedLog {
                                                                 Priority priority) = 0;
   // The term of the entry there, which a log that has gone back never uses again. 0 past the end.
   virtual TermId TermAt(Position /*position*/) const { return {}; }
-  // Whether this copy is known to have had an entry there before it went back.
-  virtual bool HasDropped(Position /*position*/) const { return false; }
+  // As DirectoryState's.
+  virtual bool MayHaveForkedBy(Position /*position*/) const { return false; }
+  virtual bool KeptKeyAt(BytesView /*key*/, Position /*position*/) const { return true; }
   // As History's.
   virtual LogTime DatesAt(Position /*position*/, WallMs time_ms) const { return time_ms; }
   // Throws kUnavailable once another cluster has been promoted, or may have been under a

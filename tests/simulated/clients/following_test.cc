@@ -64,6 +64,17 @@ class FollowingUser : public testing::Test {
     return Send(scenario.Owner(site), {{"HARBOR.WAIT", "k", "5000", "ERA", era}}).at(0);
   }
 
+  // Yields the name of the write's entry.
+  Bytes PayInEntry(Site& site) {
+    const auto replies =
+        Send(scenario.Owner(site), {{"MULTI"}, {"INCR", "k"}, {"HARBOR.ENTRY", "k"}, {"EXEC"}});
+    return replies.at(3).items.at(1).text;
+  }
+
+  load::Reply WaitForEntry(Site& site, const Bytes& entry) {
+    return Send(scenario.Owner(site), {{"HARBOR.WAIT", "k", "5000", "ENTRY", entry}}).at(0);
+  }
+
   void Promote(Site& site) {
     user.Complete("promote", [&] { return user.Promote(site, false); });
   }
@@ -167,6 +178,29 @@ TEST_F(FollowingUser, IsNotToldThatADroppedWriteIsSafe) {
   EXPECT_EQ(Wait(scenario.dr(), Pay(scenario.dr())).integer, 1);
   user.Complete("switchover", [&] { return user.Switchover(scenario.dr(), scenario.primary()); });
   EXPECT_THAT(Wait(scenario.primary(), dropped).text, StartsWith("STALEERA"));
+}
+
+TEST_F(FollowingUser, IsToldOfEachEntryWhetherAPromotionKeptIt) {
+  const Bytes kept = PayInEntry(scenario.primary());
+  scenario.Owner(scenario.primary()).machine.Crash();
+  ASSERT_EQ(WaitForEntry(scenario.primary(), kept).integer, 1);
+  scenario.primary().BootStopped();
+  scenario.world().fabric().Cut("primary", "dr");
+  const Bytes dropped = PayInEntry(scenario.primary());
+  Promote(scenario.dr());
+  EXPECT_EQ(WaitForEntry(scenario.primary(), kept).Describe(), "0") << "it cannot know of its heir";
+  EXPECT_EQ(WaitForEntry(scenario.primary(), dropped).Describe(), "0");
+  scenario.Write(scenario.dr(), 50);
+  scenario.world().fabric().Heal();
+  user.Complete("rejoin", [&] { return user.Rejoin(scenario.primary(), scenario.dr(), false); });
+  AwaitMirrored(scenario, scenario.dr());
+
+  EXPECT_THAT(WaitForEntry(scenario.dr(), dropped).text, StartsWith("STALEERA"));
+  EXPECT_EQ(WaitForEntry(scenario.dr(), kept).integer, 1);
+  const Bytes later = PayInEntry(scenario.dr());
+  user.Complete("switchover", [&] { return user.Switchover(scenario.dr(), scenario.primary()); });
+  EXPECT_THAT(WaitForEntry(scenario.primary(), dropped).text, StartsWith("STALEERA"));
+  EXPECT_EQ(WaitForEntry(scenario.primary(), later).integer, 1);
 }
 
 TEST_F(FollowingUser, CostsNothingOnceItHasLeft) {

@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "core/base/slots.h"
+#include "front/resp/session/entry_name.h"
 #include "front/resp/session/log_page.h"
 #include "front/resp/session/peer_wait.h"
 
@@ -43,7 +44,7 @@ void CheckMayWaitWithoutEra(const Client& client) {
   if (!client.follows || client.confirms) return;
   Reject(
       "ERR this user follows the primary, so a promotion could drop its write unseen; use "
-      "HARBOR.WAIT with ERA, or give 'harbor user set' --confirm or --local");
+      "HARBOR.WAIT with ENTRY, or give 'harbor user set' --confirm or --local");
 }
 
 // The last two arguments of WAIT and WAITAOF.
@@ -109,18 +110,32 @@ Task<> HarborEra(Client& client, Args args, Reply& reply) {
   co_await client.WithLog(SlotOf(args[1]), [&](Log log) { return ReplyEraOfPrimary(log, reply); });
 }
 
+void HarborEntry(const Call& call) {
+  // By itself it could run on another primary than the write that the caller means.
+  if (!call.in_multi && !call.in_script()) {
+    Reject("ERR HARBOR.ENTRY names the write of its own transaction or script, so send it in one");
+  }
+  call.reply.Bulk(EntryName{SlotOf(call.args[1]), call.data.NameEntry()}.Text());
+}
+
 Task<> HarborWait(Client& client, Args args, Reply& reply) {
   std::optional<BytesView> era;
-  if (args.size() > 4 && Is(args[args.size() - 2], "era")) {
-    era = args.back();
-    args = args.first(args.size() - 2);
-  }
+  std::optional<EntryName> entry;
+  if (args.size() > 4 && Is(args[args.size() - 2], "era")) era = args.back();
+  if (args.size() > 4 && Is(args[args.size() - 2], "entry")) entry = EntryName::Parse(args.back());
+  if (era || entry) args = args.first(args.size() - 2);
   if (args.size() > 4) RejectArity("harbor.wait");
-  if (!era) CheckMayWaitWithoutEra(client);
+  if (!era && !entry) CheckMayWaitWithoutEra(client);
+  if (entry && entry->slot != SlotOf(args[1])) {
+    Reject("ERR that entry was not written in this key's slot");
+  }
   const Instant deadline = DeadlineArg(args.back());
   if (client.node.branch()) co_return reply.Integer(0);
   std::optional<std::string> peer;
   if (args.size() == 4) peer = PeerArg(client.node, args[2]);
+  if (entry) {
+    co_return reply.Integer(co_await AwaitEntryAtPeers(client, args[1], peer, entry->id, deadline));
+  }
   reply.Integer(co_await AwaitKeyAtPeer(client, args[1], peer, era, deadline));
 }
 
@@ -195,9 +210,10 @@ Commands LogCommands() {
       Overlapping(
           {"waitaof", "local peers milliseconds", 4, kReadOnly, {}, nullptr, WaitInMulti, Wait}),
       {"harbor.era", "key", 2, kReadOnly, kOneKey, nullptr, ReplyEra, HarborEra},
+      {"harbor.entry", "key", 2, kReadWrite, kOneKey, HarborEntry},
       Alone("harbor.position", "key", 2, kReadOnly, HarborPosition, kOneKey),
-      Overlapping(Alone("harbor.wait", "key [peer] milliseconds [ERA era]", -3, kReadOnly,
-                        HarborWait, kOneKey)),
+      Overlapping(Alone("harbor.wait", "key [peer] milliseconds [ENTRY entry | ERA era]", -3,
+                        kReadOnly, HarborWait, kOneKey)),
       Overlapping(Alone("harbor.watermark", "key peer [above milliseconds]", -3, kReadOnly,
                         HarborWatermark, kOneKey)),
       // The log holds values that have since been deleted.

@@ -144,7 +144,7 @@ Task<> ReplyLogPage(std::shared_ptr<ServedLog> log, LogPage page, Reply& reply) 
     Reject("ERR the log has gone back, and no longer has the entry that was read at {}", previous);
   }
   // What this connection has read proves nothing, since readers share connections.
-  if (!page.after && previous > 0 && log->HasDropped(previous)) {
+  if (!page.after && previous > 0 && log->MayHaveForkedBy(previous)) {
     Reject(
         "ERR after a promotion or a loss, another entry may have had position {}; add AFTER, with "
         "your last token or 0",

@@ -217,7 +217,41 @@ class KeyExists final : public Job {
   const Bytes key_;
 };
 
-// One call of HARBOR.WAIT.
+[[noreturn]] void RejectAtOtherSite() {
+  Reject("READONLY HARBOR.WAIT needs the primary, and this cluster is not");
+}
+
+// What HARBOR.WAIT needs of peers: receipts for `goal`, numbered after `stale`.
+struct WantedReceipt {
+  Position goal;
+  uint64_t stale;
+
+  void AskForIfNoneIsDue(ServedLog& log) const {
+    const auto owes_none = [&](const Peer& peer) {
+      return Covers(log, peer, goal) && log.LastReceiptFrom(peer.name) <= stale;
+    };
+    if (std::ranges::any_of(log.settings().peers, owes_none)) log.AskForReceipts();
+  }
+
+  // From that peer, or with no name from any that keeps the key.
+  bool CameFromOne(const Node& node, const ServedLog& log, BytesView key,
+                   const std::optional<std::string>& name) const {
+    return std::ranges::any_of(node.view().settings.peers, [&](const Peer& peer) {
+      if (name && peer.name != *name) return false;
+      const bool keeps = log.FilterAt(peer).Keeps(key);
+      if (name && !keeps) Reject("ERR the filter of peer '{}' drops this key", *name);
+      return keeps && Covers(log, peer, goal) && log.LastReceiptFrom(peer.name) > stale;
+    });
+  }
+
+  // Any one peer may have been promoted, and so have dropped what the others hold.
+  bool CameFromAll(const ServedLog& log, BytesView key) const {
+    const Keepers keepers(log);
+    return keepers.Count(log, goal, stale).Meet(keepers.OfKey(key));
+  }
+};
+
+// One call of HARBOR.WAIT that names no entry.
 struct KeyWait {
   BytesView key;
   std::optional<std::string> name;
@@ -245,9 +279,7 @@ Task<> AwaitKeyInLog(Client& client, std::shared_ptr<ServedLog> log, KeyWait& wa
   const Position last = co_await log->ConfirmLast();
   if (IsFromBeforeADrop(client)) RejectAfterDrop(client);
   // Such a log may have gone back to before the write that the caller means.
-  if (!was_primary || !log->settings().TakesWrites()) {
-    Reject("READONLY HARBOR.WAIT needs the primary, and this cluster is not");
-  }
+  if (!was_primary || !log->settings().TakesWrites()) RejectAtOtherSite();
   if (era && (*era != EraOf(settings) || *era != EraOf(log->settings()))) {
     Reject("STALEERA that era is not the primary's, so its writes may have been dropped");
   }
@@ -258,24 +290,43 @@ Task<> AwaitKeyInLog(Client& client, std::shared_ptr<ServedLog> log, KeyWait& wa
         "on this "
         "connection, and wait again");
   }
-  const auto owes_no_receipt = [&](const Peer& peer) {
-    return Covers(*log, peer, last) && log->LastReceiptFrom(peer.name) <= stale;
-  };
-  if (std::ranges::any_of(log->settings().peers, owes_no_receipt)) log->AskForReceipts();
+  const WantedReceipt receipt{last, stale};
+  receipt.AskForIfNoneIsDue(*log);
   co_await earlier_wait.Get();
-  const auto holds = [&](const Peer& peer) {
-    if (name && peer.name != *name) return false;
-    const bool keeps = log->FilterAt(peer).Keeps(key);
-    if (name && !keeps) Reject("ERR the filter of peer '{}' drops this key", *name);
-    return keeps && Covers(*log, peer, last) && log->LastReceiptFrom(peer.name) > stale;
-  };
   wait.held = co_await AwaitLog(*log, deadline, [&] {
-    const bool is_held = std::ranges::any_of(client.node.view().settings.peers, holds);
-    if (!is_held || !era) return is_held;
-    // Any one peer may have been promoted, and so have ended the era.
-    const Keepers keepers(*log);
-    return *era == EraOf(log->settings()) &&
-           keepers.Count(*log, last, stale).Meet(keepers.OfKey(key));
+    if (!receipt.CameFromOne(client.node, *log, key, name)) return false;
+    return !era || (*era == EraOf(log->settings()) && receipt.CameFromAll(*log, key));
+  });
+}
+
+// One call of HARBOR.WAIT that names an entry.
+struct EntryWait {
+  BytesView key;
+  std::optional<std::string> name;
+  EntryId entry;
+  Instant deadline;
+  Future<> earlier_wait;
+  bool held = false;
+};
+
+void RequireEntry(const ServedLog& log, BytesView key, EntryId entry) {
+  // Another site may only lag.
+  if (!log.settings().TakesWrites()) RejectAtOtherSite();
+  if (log.TermAt(entry.position) == entry.term && log.KeptKeyAt(key, entry.position)) return;
+  Reject("STALEERA the primary does not know that entry, so its write may have been dropped");
+}
+
+Task<> AwaitEntryInLog(const Node& node, std::shared_ptr<ServedLog> log, EntryWait& wait) {
+  const WantedReceipt receipt{wait.entry.position, LastReceipt(*log)};
+  // A former owner must not take its heir's entry for a dropped one.
+  co_await log->ConfirmLast();
+  RequireEntry(*log, wait.key, wait.entry);
+  receipt.AskForIfNoneIsDue(*log);
+  co_await wait.earlier_wait.Get();
+  wait.held = co_await AwaitLog(*log, wait.deadline, [&] {
+    RequireEntry(*log, wait.key, wait.entry);
+    return receipt.CameFromOne(node, *log, wait.key, wait.name) &&
+           receipt.CameFromAll(*log, wait.key);
   });
 }
 
@@ -334,6 +385,14 @@ Task<bool> AwaitKeyAtPeer(Client& client, BytesView key, std::optional<std::stri
     if (rejection.redirects() && IsFromBeforeADrop(client)) RejectAfterDrop(client);
     throw;
   }
+  co_return wait.held;
+}
+
+Task<bool> AwaitEntryAtPeers(Client& client, BytesView key, std::optional<std::string> name,
+                             EntryId entry, Instant deadline) {
+  EntryWait wait{key, std::move(name), entry, deadline, client.earlier_wait};
+  co_await client.WithLog(SlotOf(key),
+                          [&](auto log) { return AwaitEntryInLog(client.node, log, wait); });
   co_return wait.held;
 }
 

@@ -17,6 +17,11 @@ Task<int64_t> AwaitPeers(Client& client, int64_t wanted, Instant deadline);
 Task<bool> AwaitKeyAtPeer(Client& client, BytesView key, std::optional<std::string> name,
                           std::optional<BytesView> era, Instant deadline);
 
+// The same for one entry, which may have been written on any connection or site. It needs the peers
+// that a wait with an era does, and is an error unless the primary has that entry.
+Task<bool> AwaitEntryAtPeers(Client& client, BytesView key, std::optional<std::string> name,
+                             EntryId entry, Instant deadline);
+
 // Whether `done`, which may depend on watermarks, holds by the deadline. Throws kNotOwner if the
 // log closes first.
 Task<bool> AwaitLog(ServedLog& log, Instant deadline, std::function<bool()> done);
