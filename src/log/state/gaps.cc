@@ -32,7 +32,7 @@ Lapse OfRun(std::span<const Gap> run, PresentDate end) {
     unsure_ms += length.unsure_ms;
   }
   std::optional<int64_t> limit_ms;
-  if (HasBound(first)) limit_ms = *first.at_most_ms;
+  if (HasBound(first)) limit_ms = first.at_most_ms;
   if (std::ranges::none_of(run, IsOpen)) limit_ms = sure_ms + first.shared_ms;
   const auto bounded = [&](int64_t ms) {
     return std::clamp(ms, sure_ms, limit_ms.value_or(INT64_MAX));
