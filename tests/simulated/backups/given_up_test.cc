@@ -141,8 +141,10 @@ TEST_P(GivenUpEntriesBySlowClocks, AreNotRestoredInPlaceOfANewForkThatIsDamaged)
   ASSERT_GT(began, last_before);
   run.store.objects.erase(ManifestName(began));
   for (const bool ends : {false, true}) {
-    EXPECT_TRUE(
-        FailedWith(run.Attempt(run.Restore({.ends = ends})), Fault::kCorrupt, ManifestName(began)));
+    const Result<> restored = run.Attempt(run.Restore({.ends = ends}));
+    EXPECT_TRUE(FailedWith(restored, Fault::kCorrupt, ManifestName(began)));
+    if (GetParam() == Form::kPresent) continue;
+    EXPECT_TRUE(FailedWith(restored, Fault::kCorrupt, "which of log 0's chains is the latest"));
   }
 }
 
