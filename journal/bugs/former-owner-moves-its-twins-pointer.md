@@ -17,11 +17,13 @@
 | A member's record, or a mended record | The writer's view is of the other past, so it marks etcd as restored at its next check. `recover` then rebuilds those records. |
 | A pointer that neither rival has moved | The rival has not served yet. The former owner is fenced by the answer, and the rival writes over its pointer. |
 
-**Left** If both rivals have also moved the pointer at one revision, etcd applies the former owner's next move before anyone can compare. Both then have a directory, so the log has [two histories](a-past-with-no-trace-in-reach-is-served.md) already, and the pointer names the other one until the rival's next mark.
+**Left in 0.4.1** If both rivals have also moved the pointer at one revision, etcd applies the former owner's next move before anyone can compare. Both then have a directory, so the log has [two histories](a-past-with-no-trace-in-reach-is-served.md) already, and the pointer names the other one until the rival's next mark.
 
 **Options** etcd could compare the owner's value. But a member whose copy is damaged would then decide otherwise than the rest, and [split etcd](a-damaged-revision-splits-etcd.md).
-A key for each log and claimant would be exact. It would never be deleted, and would cost each takeover another read of etcd's past, which [large starts cannot bear](heirs-swamp-etcd-with-reads-of-its-past.md).
+A key for each node would change with each of its claims, and so fail the joint commits of its other logs. Reading the owner before each move would only narrow the gap.
 
-**Test** `TwinClaims.*`, which failed before. `OpenBug.AFormerOwnerMovesAPointerThatItsTwinMovedAtTheSameRevision` shows what is left.
+**Second fix** A claim also writes a key that names the log and the node, and each move expects that key at the claim's revision. We had feared that this costs each takeover a read of etcd's past. It does not, since the key is outside the view, which is all that nodes remember.
 
-**Cost** None.
+**Test** `TwinClaims.*` and `TwinMoves.*`, which failed before.
+
+**Cost** One more comparison in each move. One empty key for each node that has ever owned a log, which is never deleted, and which nobody lists or watches.

@@ -12,6 +12,13 @@
 namespace harbor {
 namespace {
 
+// A restored etcd gives out revisions again, so another node's claim may have that of this one's.
+// But only this node writes this key. Comparing the owner's value instead would let a member whose
+// copy is damaged decide otherwise than the rest.
+std::string ClaimantKey(LogId log, NodeId node) {
+  return fmt::format("harbor/claimant/{}/{}", Raw(RecordIdOf(log)), Raw(node));
+}
+
 // Until the heir knows too, each of the two sends clients to the other.
 Task<> TellHeirOnceSeen(Cluster& cluster, LogId log, Owner next) {
   while (cluster.view().OwnerOf(log).epoch < next.epoch) {
@@ -36,6 +43,7 @@ Task<Claim> Claim::Win(Cluster& cluster, LogId log) {
       .expect = {{key, view.RevisionOf(key)}, {SettingsKey(), view.RevisionOf(SettingsKey())}},
       .put = {{key, PackMeta(next)}},
       .get = {PointerKey(log), key, SettingsKey()}};
+  win.put.emplace_back(ClaimantKey(log, cluster.self()), "");
   // The two records begin together, so that a lost one cannot make the log look new.
   if (view.RevisionOf(key) == 0) {
     win.expect.emplace_back(PointerKey(log), 0);
@@ -79,12 +87,14 @@ Task<> Claim::MovePointer(Bytes pointer, JointCommits* joint) {
   // An empty pointer stands for a log that was never written.
   HARBOR_CHECK(!pointer.empty() && owner_revision_ != 0);
   Backoff backoff = BackoffAmong(cluster_->settings().logs, 100ms);
+  const std::string claimant = ClaimantKey(log_, cluster_->self());
   while (pointer_.value != pointer) {
     // Expecting the old pointer keeps a delayed earlier try from moving it back.
-    const MetaStore::Transaction move{
-        .expect = {{OwnerKey(log_), owner_revision_}, {PointerKey(log_), pointer_.revision}},
-        .put = {{PointerKey(log_), pointer}},
-        .get = {OwnerKey(log_), PointerKey(log_)}};
+    const MetaStore::Transaction move{.expect = {{OwnerKey(log_), owner_revision_},
+                                                 {claimant, owner_revision_},
+                                                 {PointerKey(log_), pointer_.revision}},
+                                      .put = {{PointerKey(log_), pointer}},
+                                      .get = {OwnerKey(log_), PointerKey(log_), claimant}};
     auto outcome = co_await Try(joint != nullptr ? joint->Commit(*cluster_, move)
                                                  : cluster_->CommitWithOthers(move));
     if (!outcome.ok()) {
@@ -96,6 +106,9 @@ Task<> Claim::MovePointer(Bytes pointer, JointCommits* joint) {
       break;
     }
     CheckOwner(outcome->got.at(0));
+    if (outcome->got.at(2).revision != owner_revision_) {
+      Fail(Fault::kFenced, "the claim of log {} has been rewritten", Raw(log_));
+    }
     pointer_ = outcome->got.at(1);
   }
 }

@@ -1,6 +1,5 @@
 #include "cluster/members/placement/ownership.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "testkit/world/world.h"
@@ -40,7 +39,7 @@ TEST_F(TwinClaims, TheFormerDoesNotMoveItsRivalsPointer) {
   EXPECT_EQ(PointerInEtcd(), "the rival's");
 }
 
-TEST(OpenBug, AFormerOwnerMovesAPointerThatItsTwinMovedAtTheSameRevision) {
+TEST(TwinMoves, TheFormerDoesNotMoveAPointerThatItsRivalMovedAtTheSameRevision) {
   sim::World world;
   Cluster of_former(world.network(), world.meta(), NodeIdOf("former"), {});
   Cluster of_rival(world.network(), world.meta(), NodeIdOf("rival"), {});
@@ -51,8 +50,7 @@ TEST(OpenBug, AFormerOwnerMovesAPointerThatItsTwinMovedAtTheSameRevision) {
   Claim rival = world.Run(Claim::Win(of_rival, kLog));
   world.Run(rival.MovePointer("the rival's"));
   EXPECT_TRUE(world.Run(Try(former.MovePointer("the former's second"))).Is(Fault::kFenced));
-  const Bytes pointer = world.etcd().Get(PointerKey(kLog)).value;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pointer, "the rival's"), "the former's second");
+  EXPECT_EQ(world.etcd().Get(PointerKey(kLog)).value, "the rival's");
 }
 
 }  // namespace
