@@ -1,4 +1,4 @@
-# A founder went on beside a silent node (partly open)
+# A founder went on beside a silent node
 
 **Found by** a model that read the code. The simulator then showed it.
 
@@ -10,9 +10,10 @@
 
 **Wrong guess** That a primary with a peer could keep the limit too. A model testing real processes emptied the peer as well, which then vouched for the new cluster.
 
-**What remains** A node that refuses the connection, or to which there is no route, is still passed over. In a site of over 32 nodes each asks only eight, so a few silent ones do not stop the rest. Either way, the cluster stops once such a node answers.
-We designed a rule that makes no logs until every listed node has joined, which closes both. It was not built: a stopped veteran looks like a node that has yet to be set up, and starting with a majority is in use, also in several fault tests.
+**What remained in 0.4.1** A node that refused the connection was passed over, and so were a few silent ones in a site of over 32 nodes. A standby that had been promoted was founded anew after 15 s, since its file still said standby.
 
-**Test** `Founders.*`, which failed before, and `OpenBug.AClusterIsFoundedBesideNodesThatRefuseConnections`.
+**Second fix** [No log is made until every node in the file has joined](../doubts.md#founding), in either role.
 
-**Cost** A new primary does not start while a node in its file hangs. The operator brings that back, or takes it out of the file. The simulated operator does so too, since seed 2010059 destroys a machine before the founding.
+**Test** `Founders.*` and `Refounding.*`. `Founders.WaitForNodesThatRefuseConnections` was expected to fail before.
+
+**Cost** A new cluster does not start while a node in its file is off. The operator starts that, or takes it out of the file. The simulated operator does so too, since seed 2010059 destroys a machine before the founding.

@@ -1,4 +1,4 @@
-# A source forgot its peer's watermark when its log moved (partly open)
+# A source forgot its peer's watermark when its log moved
 
 **Found by** the simulator, and again by a model that reviewed 0.4.0's design.
 
@@ -15,9 +15,11 @@ Seed 7107913 of 0.4.0 was this bug: most of a relay's disks went back, and its s
 
 **Wrong guess** The first wait was in the owner's memory, and ended after 5 s with no entry, or after a minute. A model testing real processes read a short log beside a live source in both ways. `LostTail.AStandbyIsNotReadShortIfEntriesComeSlowlyOrItsLogMoves` failed for both.
 
-**What remains** Before `upgrade finalize` the position is not stored, so a move still ends the wait. A standby below full width cannot catch up, and is read as it is [after 5 s](standby-is-read-short-while-its-nodes-start.md).
-A minute with no entry also ends the wait, as `OpenBug.AStandbyIsReadShortAfterAMinuteWithNoEntry` shows. We tried no limit. A model then found an intact standby unreadable for good, on a link that opened only one way. It cannot tell itself from one whose disks forgot, and a standby must serve reads while nothing is shipped.
+**What remained in 0.4.1** A standby was read short after a minute with no entry, [after 5 s below full width](standby-is-read-short-while-its-nodes-start.md), past a stream's doubt below full width, and for good once its source had been silent.
+We had tried no limit, and a model then found an intact standby unreadable on a link that opened only one way.
 
-**Test** `LostTail.ASourceRemembersWhatWasConfirmedWhenItsLogMoves`, `LostTail.AStandbyCatchesUpBeforeItIsReadIfItsSourceForgotTheWatermark`, and `testkit/model/arrears.pml`.
+**Second fix** [Only the source ends the wait](../doubts.md#arrears), and its silence suspends it. The standby on a one-way link needs `peer pause`.
+
+**Test** `LostTail.ASourceRemembersWhatWasConfirmedWhenItsLogMoves`, `LostTail.AStandbyCatchesUpBeforeItIsReadIfItsSourceForgotTheWatermark`, `ForgetfulStandby.*`, `NarrowStandbysStream.*`, and `testkit/model/arrears.pml`.
 
 **Cost** It needs level 3. One edit of the directory for each peer at a handover, before the writes pause. After both sites restart, a standby with a backlog is unreadable until it has that, and `status` says so. `peer pause` at the source ends the wait.

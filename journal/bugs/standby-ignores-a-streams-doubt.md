@@ -11,7 +11,7 @@
 **Fix** An open log closes when it hears of one. An heir that hears of one asks the source, and then collects again.
 A standby's grant outlasts its owners. So the heir raises the grant's epoch for that stream in its first directory, or every later heir would ask too.
 
-**What remains** An open log below full width stays open, since an heir might not get so far. A model read a stale value from one on real processes, and `OpenBugOfAStandbysStream.AnOpenLogIgnoresItsDoubtBelowFullWidth` is expected to fail. Its idea, to weigh the source's word without a takeover, is untried. Grants of 0.3.0 have no epochs. A source that is silent for 3 s is passed over, as at any takeover.
+**What remained in 0.4.1** An open log below full width stayed open, since an heir might not get so far. A model read a stale value from one on real processes. Such a log now [asks its source itself](../doubts.md#arrears), as `NarrowStandbysStream.*` shows. Grants of 0.3.0 have no epochs.
 
 **Test** `StandbysStream.ThatLeftNoTraceIsNoticedByTheSource`, which failed before, and `NO_DOUBT` in `testkit/model/arrears.pml`. The other test of `StandbysStream` bounds the cost.
 

@@ -10,8 +10,8 @@
 
 **Fix** A log below full width waits too, for its first 5 s, and whenever enough nodes are up. `status` now gives the wait as the log's problem.
 
-**What remains** A standby that stays below full width is then read as it is, since it must be readable after a power cut.
+**What remained in 0.4.1** A standby that stayed below full width was then read as it was. It now [waits for as long as its source answers](../doubts.md#arrears).
 
 **Test** `LostTail.AStandbyIsNotReadShortIfItsNodesStartOneByOne`, which failed before on the read and on the status.
 
-**Cost** Such a standby with a backlog serves reads up to 5 s later.
+**Cost** Such a standby with a backlog is not read until more nodes start, or its source pauses it or falls silent.

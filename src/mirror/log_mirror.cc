@@ -21,9 +21,11 @@ LogMirror::LogMirror(OpenLog& open_log, PeerLinks& links, const MirrorOptions& o
     scope_.Spawn(KeepComparingAges(open_log));
   }
   scope_.Spawn(HeedLateWitnesses(open_log, links, [this] {
-    return std::ranges::any_of(shippers_, [](const auto& one) {
-      return one.second->status().obstacle == Obstacle::kFork;
-    });
+    std::vector<Peer> forked;
+    for (const auto& [name, shipper] : shippers_) {
+      if (shipper->status().obstacle == Obstacle::kFork) forked.push_back(shipper->peer());
+    }
+    return forked;
   }));
   open_log.landed.is_relayed = [this] {
     return std::ranges::any_of(shippers_, [](const auto& one) { return one.second->streaming(); });

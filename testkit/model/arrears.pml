@@ -1,64 +1,118 @@
-/* What a standby shows after its disks forgot: the rules of recollection.cc. docs/internals/testing.md says how to run it.
+/* What a standby shows after its disks forgot: the rules of log/owner/arrears.h. docs/internals/testing.md says how to run it.
  *
- * A source writes and ships. Its owner stores the watermark at any time, or crashes. The standby restarts with any part
- * of its log, and asks the source, whose log may be opening too. While the source lives, no read lacks a confirmed entry.
+ * A source writes, probes and ships. Its owner may crash, and the link may be cut. The standby restarts with any part of
+ * its log, a landing stream forgets a batch, or the log moves. The standby may be below full width, and then stores nothing.
+ *
+ *   shows_all_confirmed   no read lacks a confirmed entry, unless the source was silent when it was last asked
+ *   is_read_without_it    a standby that has found its source silent is read
  *
  * Each of these weakenings must fail:
- *   NO_ARREARS   a source that knows no watermark vouches for the standby
- *   MUTE_HEIR    a source does not answer until its log is open, and the standby gives up
- *   UNSTORED     the standby's next owner does not know what is owed
- *   NO_DOUBT     an open log goes on when a landing stream could not be sure of its end
- *
- * Not modelled: the program also ends the wait after a minute with no entry, which allows a short read.
+ *   NO_ARREARS      a source that knows no watermark vouches for the standby
+ *   FORGETS         a source names no more than the standby's last answer to a probe
+ *   UNSTORED        the standby's next owner does not know that anything is owed
+ *   NO_DOUBT        an open log goes on when a landing stream could not be sure of its end
+ *   TIMER           the wait ends after a time with no entry, as in 0.4.1
+ *   NARROW          below full width nothing is put off, as in 0.4.1
+ *   SILENCE_ENDS    silence ends the wait for good, as in 0.4.1
+ *   NO_EXCUSE       silence does not suspend it
  */
 
 #define MOST 3
+#define UNKNOWN 255
+#define Max(a, b) ((a) > (b) -> (a) : (b))
 
-byte written, held, confirmed, stored, watermark, inherited, owed;
-bool has_watermark, source_opens, standby_opens, is_lost, has_restarted;
-bool shows_all_confirmed;
+byte written, held, confirmed;
+byte inherited, highest;  /* Of the source's owner. */
+byte owed;                /* Of the standby's owner. */
+bool is_named, is_excused, must_ask;  /* The last is in the directory, or follows from the holders' restart. */
+bool is_cut, is_narrow, was_silent;
+bool shows_all_confirmed, is_read_without_it;
+
+#ifdef NO_EXCUSE
+#define Excused false
+#else
+#define Excused is_excused
+#endif
+#ifdef NARROW
+#define PutsOff (held < owed && !Excused && !is_narrow)
+#else
+#define PutsOff (held < owed && !Excused)
+#endif
+
+inline Doubt() { owed = UNKNOWN; is_named = false; is_excused = false; must_ask = true; was_silent = false }
 
 active proctype sites() {
 end:
   do
-  :: atomic { !source_opens && written < MOST -> written++ }
-  :: atomic { !source_opens && !standby_opens && held < written -> held++ }
+  :: atomic { written < MOST -> written++ }
+  :: atomic { is_cut = !is_cut }
+  :: atomic { is_narrow = !is_narrow }
+  :: atomic { inherited = written; highest = 0 }  /* The source's log moves. */
   :: atomic {
-       !source_opens && !standby_opens ->
-       watermark = held; has_watermark = true; confirmed = (held > confirmed -> held : confirmed)
+       !is_cut && !is_narrow && held < written -> held++;
+       if
+       :: owed != UNKNOWN -> is_excused = false
+       :: else
+       fi
      }
-  :: atomic { has_watermark -> stored = watermark }
-  :: atomic { source_opens = true; has_watermark = false; inherited = written }
-  :: atomic { source_opens -> source_opens = false }
-  :: atomic { !has_restarted -> has_restarted = true; standby_opens = true }
+  /* A probe, or a receipt. */
+  :: atomic {
+       !is_cut && !is_narrow ->
+       owed = (!is_named && written < owed -> written : owed);
+       confirmed = Max(confirmed, held);
+#ifdef FORGETS
+       highest = held; inherited = 0
+#else
+       highest = Max(highest, held)
+#endif
+     }
+  /* The standby's holders restart. */
+  :: atomic { held = (held > 0 -> held - 1 : 0); Doubt() }
+  :: atomic { Doubt() }
   /* A landing stream forgets a batch that the open log has not collected. */
   :: atomic {
-       !standby_opens && held > 0 -> held--;
+       held > 0 -> held--;
 #ifndef NO_DOUBT
-       standby_opens = true
+       Doubt()
 #endif
      }
+  /* The standby's log moves. */
+  :: atomic {
 #ifdef UNSTORED
+       must_ask = false;
+#endif
+       if
+       :: must_ask -> Doubt()
+       :: else -> owed = 0
+       fi
+     }
+  /* The standby asks its source. */
+  :: atomic {
+       held < owed && !is_cut ->
+#ifdef NO_ARREARS
+       owed = (!is_named && highest < owed -> highest : owed);
+#else
+       owed = (!is_named && Max(highest, inherited) < owed -> Max(highest, inherited) : owed);
+#endif
+       is_named = true; is_excused = false; was_silent = false
+     }
+  :: atomic {
+       held < owed && is_cut -> is_excused = true; was_silent = true;
+#ifdef SILENCE_ENDS
+       owed = 0;
+#endif
+       is_read_without_it = !PutsOff;
+       assert(is_read_without_it)
+     }
+  /* The source would answer now. */
+  :: atomic { held >= owed && !is_cut -> was_silent = false }
+#ifdef TIMER
   :: atomic { owed = 0 }
 #endif
-  :: atomic { standby_opens && held > 0 -> held-- }
+  :: atomic { held >= owed && !is_narrow -> must_ask = false }
   :: atomic {
-       standby_opens && !is_lost ->
-       if
-#ifdef MUTE_HEIR
-       :: source_opens
-#endif
-       :: true ->
-          is_lost = held < (has_watermark -> watermark : stored);
-#ifndef NO_ARREARS
-          owed = (has_watermark || inherited < owed -> owed : inherited)
-#endif
-       fi;
-       standby_opens = is_lost
-     }
-  :: atomic {
-       !standby_opens && held >= owed ->
-       shows_all_confirmed = held >= confirmed;
+       !PutsOff ->
+       shows_all_confirmed = held >= confirmed || was_silent;
        assert(shows_all_confirmed)
      }
   od

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/members/placement/landing_streams.h"
+#include "cluster/members/site/founders.h"
 
 namespace harbor::simulate {
 
@@ -109,18 +110,18 @@ Task<> Faults::Run() {
   }
 }
 
-// A primary's founders wait for a node that never joined, until they restart without it.
+// A cluster's founders wait for a node that never joined, until they restart without it.
 void Faults::UnlistLostFounders(Site& site) {
-  if (&site != &deployment_.sites().front() || limits_ == Limits::kLostEtcd) return;
+  if (limits_ == Limits::kLostEtcd) return;
   const View view = site.view();
-  if (view.OwnerOf(LogId{0}).epoch != Epoch{}) return;
+  if (HasMadeLogs(view)) return;
   bool is_file_new = false;
   for (Node& node : site.nodes()) {
     if (!node.gone || view.Find(node.id()) != nullptr) continue;
     is_file_new |= !std::exchange(node.unlisted, true);
   }
   for (Node& node : site.nodes()) {
-    if (is_file_new && node.machine.running() && node.core == nullptr) site.Boot(node);
+    if (is_file_new && node.machine.running()) site.Boot(node);
   }
 }
 

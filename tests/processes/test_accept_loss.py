@@ -41,13 +41,14 @@ def test_empty_spares_a_log_that_can_be_built_again(start_pair):
         def listed():
             pair.run("primary", "scrub", expect=None)
             done = pair.run("primary", "accept-loss", *options, expect=None)
-            lines = sorted(done.stdout.splitlines())
+            lines = sorted(line for line in done.stdout.splitlines() if "promote" not in line)
             return [line[:5] for line in lines] == [f"Log {log}" for log in logs] and lines
 
         return wait_until(listed, "the losses to be listed", interval=1)
 
     def accepted():
-        if pair.run("primary", "accept-loss", "--empty", "--yes", expect=None).returncode != 0:
+        done = pair.run("primary", "accept-loss", "--empty", "--yes", "--force", expect=None)
+        if done.returncode != 0:
             return None
         with suppress(ReplyError):
             return pair.client("primary").pipeline([("GET", min(keys)) for keys in (lost, values)])

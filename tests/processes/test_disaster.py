@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import time
 
 import pytest
 
@@ -63,6 +64,21 @@ def test_promotion_with_the_primary_cut_off_and_four_nodes_dead_then_rejoin(pair
     pair.wait_mirrored("dr", "primary")
     pair.assert_holds("primary", {**mirrored, **after, **dict.fromkeys(stranded)})
     pair.run("dr", "verify", "--peer", "primary")
+
+
+def test_a_deposed_primary_does_not_count_its_loss_from_its_first_entry(pair):
+    write(pair, "primary", "pay")
+    pair.wait_mirrored()
+    pair.link("--cut")
+    write(pair, "primary", "stranded")
+    pair.run("dr", "promote", "--yes")
+    pair.link("--heal")
+    wait_until(lambda: pair.status("primary")["role"] == "deposed", "the old primary to yield")
+    # A log gives a new peer two seconds before it reports any lag.
+    time.sleep(4)
+    for log in pair.status("primary")["logs"]:
+        shipped = log["peers"]["dr"]
+        assert shipped["lag_ms"] is None or shipped["watermark"] is not None
 
 
 def test_rejoin_the_wrong_way_round_is_refused(pair):

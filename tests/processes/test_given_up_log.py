@@ -67,7 +67,7 @@ def test_a_log_that_is_half_seeded_can_be_given_up_and_blocks_no_promotion(start
     assert new.call("GET", keys[1]) == b"paid" and new.call("SET", keys[1], "again") == "OK"
 
     wait_until(lambda: third.status()["logs"][0]["has_lost"])
-    third.run(*give_up)
+    third.run(*give_up, "--force")
     assert new.call("SET", keys[0], "again") == "OK"
     assert new.call("GET", f"{{{keys[0]}}}0") is None
 
@@ -93,7 +93,7 @@ def test_a_standby_is_promoted_though_every_log_is_half_seeded(start_pair, init_
     assert "third is now the primary" in done.stdout and "complete through" not in done.stdout
 
     wait_until(lambda: all(log["has_lost"] for log in third.status()["logs"]))
-    third.run("accept-loss", "--empty", "--yes")
+    third.run("accept-loss", "--empty", "--yes", "--force")
     new = third.client()
     assert new.call("SET", "again", "paid") == "OK"
     assert new.call("GET", keys[0]) is None

@@ -5,7 +5,9 @@ import pytest
 from test_model import check
 
 BROKEN_BY = {
-    ("arrears", "shows_all_confirmed"): "NO_ARREARS MUTE_HEIR UNSTORED NO_DOUBT",
+    ("arrears", "shows_all_confirmed"):
+        "NO_ARREARS FORGETS UNSTORED NO_DOUBT TIMER NARROW SILENCE_ENDS",
+    ("arrears", "is_read_without_it"): "NO_EXCUSE",
     ("loss_gate", "no_false_loss"): "NO_GATE ALL_HIDDEN",
     ("lost_stream", "never_reopens"): "VOID_IN_MEMORY",
     ("lost_stream", "all_closed"): "NO_VOID",

@@ -38,9 +38,9 @@ def restore_backup_after_more_writes(pair, cluster):
     return old, new
 
 
-def accept_all_losses(pair, cluster):
+def accept_all_losses(pair, cluster, *options):
     def served():
-        pair.run(cluster, "accept-loss", "--yes")
+        pair.run(cluster, "accept-loss", "--yes", *options)
         return all(log["last"] is not None for log in pair.status(cluster)["logs"])
 
     wait_until(served)
@@ -52,9 +52,33 @@ def test_a_primary_serves_what_is_left_only_once_the_loss_is_accepted(start_pair
     assert "--yes" in pair.run("primary", "accept-loss", expect=2).stderr
     assert pair.status("primary")["logs"][0]["last"] is None
 
-    accept_all_losses(pair, "primary")
+    accept_all_losses(pair, "primary", "--force")
     pair.assert_holds("primary", old | dict.fromkeys(new))
     assert pair.client("primary").call("SET", "after", "1") == "OK"
+
+
+def test_following_the_advice_of_a_damaged_primary_keeps_what_its_standby_holds(start_pair):
+    pair = start_pair(logs=2)
+    old, new = restore_backup_after_more_writes(pair, "primary")
+    first = pair.status("primary")["advice"][0]
+    assert first["topic"] == "other-copy" and "at dr" in first["action"]
+    assert "harbor promote" in pair.run("primary", "accept-loss", expect=2).stdout
+    for options in [], ["--empty"]:
+        assert "--force" in pair.run("primary", "accept-loss", "--yes", *options, expect=1).stderr
+    assert "accept-loss" in "".join(problems(pair, "primary"))
+
+    pair.run("dr", "promote", "--dry-run")
+    pair.run("dr", "promote", "--yes")
+    pair.assert_holds("dr", old | new)
+
+    def rejoined():
+        pair.run("primary", "accept-loss", "--yes", expect=None)
+        return pair.run("primary", "rejoin", "--from", "dr", "--export", pair.dir / "dropped.jsonl",
+                        expect=None).returncode == 0
+
+    wait_until(rejoined, "the damaged site to rejoin")
+    pair.wait_mirrored("dr", "primary")
+    pair.assert_holds("primary", old | new)
 
 
 def test_a_primary_that_is_put_back_is_stopped_by_a_peer_that_was_added_later(start_pair):
@@ -102,7 +126,8 @@ def test_one_run_gives_up_a_stream_and_what_its_logs_had_there(start_pair):
         return pair.run("primary", "accept-loss", expect=None).stdout.count("Log ") == 6
 
     wait_until(all_are_named, "two streams and their four logs to be listed")
-    assert pair.run("primary", "accept-loss", "--empty", "--yes").stdout.count("goes on") == 6
+    done = pair.run("primary", "accept-loss", "--empty", "--yes", "--force")
+    assert done.stdout.count("goes on") == 6
     pair.assert_holds("primary", values)
 
 

@@ -1,8 +1,14 @@
 """A standby that is rebuilt on empty disks while one of its machines is off."""
 
+import re
 import shutil
 
 from harness import wait_until
+
+
+def without_node(config, name):
+    tables = re.split(r"^(?=\[)", config, flags=re.MULTILINE)
+    return "".join(table for table in tables if f'name = "{name}"' not in table)
 
 
 def test_a_machine_that_boots_with_its_old_disk_is_only_a_node_that_is_down(init_site):
@@ -20,14 +26,23 @@ def test_a_machine_that_boots_with_its_old_disk_is_only_a_node_that_is_down(init
     for process in rebuilt:
         shutil.rmtree(dr.dir / process["data_dir"])
         dr.start(process)
+    wait_until(lambda: "every node in the file" in str(dr.status()), "status to name the wait")
+    assert [log["owner"] for log in dr.status()["logs"]] == [None]
+
+    # The operator says that it has no data that is wanted.
+    shorter = dr.dir / "shorter.toml"
+    shorter.write_text(without_node(dr.config.read_text(), late["name"]))
+    for process in dr.processes("node")[:-1]:
+        dr.kill(process["name"])
+        dr.start(process, shorter)
     dr.wait_serving()
     primary.run("peer", "add", "dr")
     primary.wait_mirrored("dr")
 
     dr.start(late)
-    logs = [dr.dir / f"{process['name']}.log" for process in rebuilt]
-    wait_until(lambda: any("disk of an earlier cluster" in log.read_text() for log in logs)
-               or "founded beside" in str(dr.status()), "the site to meet the old disk")
-    assert "founded beside" not in str(dr.status())
+    wait_until(lambda: "data is of cluster" in (dr.dir / f"{late['name']}.log").read_text(),
+               "the old disk to meet the site")
+    for options in [], ["--force"]:
+        assert "several clusters" in dr.run("recover", *options, expect=1).stderr
     dr.run("promote", "--yes", "--force")
     assert dr.client().call("GET", "paid") == b"100"

@@ -64,7 +64,7 @@ void Nemesis::AcceptLoss() {
   Note("accept the loss", {});
   DiscardSpareDisks();
   Retry(patience_, [&] {
-    pair_.OnCluster(cluster_, {"accept-loss", "--empty", "--yes"});
+    pair_.OnCluster(cluster_, {"accept-loss", "--empty", "--yes", "--force"});
     const nlohmann::json status = pair_.Status(cluster_);
     for (const nlohmann::json& log : status["logs"]) {
       if (log["last"].is_null()) Fail(Fault::kUnavailable, "a log stays closed: {}", log.dump());

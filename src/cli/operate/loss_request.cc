@@ -1,5 +1,6 @@
 #include "cli/operate/loss_request.h"
 
+#include <algorithm>
 #include <ranges>
 
 #include "cluster/members/placement/landing_streams.h"
@@ -10,6 +11,12 @@ namespace harbor {
 AcceptedLoss LossRequest::LossOf(const LogStatus& status) const {
   const bool empties = empty && (log || status.remedy == AcceptedLoss::kWholeLog);
   return empties ? AcceptedLoss::kWholeLog : AcceptedLoss::kTail;
+}
+
+bool LossRequest::MayDropKeys(std::span<const LogStatus> lost) const {
+  return std::ranges::any_of(lost, [this](const LogStatus& one) {
+    return one.MayHaveLostKeys() || LossOf(one) == AcceptedLoss::kWholeLog;
+  });
 }
 
 std::string LossRequest::Describe(std::span<const LogStatus> lost, const std::set<LogId>& waiting,

@@ -13,6 +13,8 @@ struct LossRequest {
   std::optional<uint32_t> log;  // Only this one.
 
   AcceptedLoss LossOf(const LogStatus& status) const;
+  // Whether it may cost any of these logs more than history.
+  bool MayDropKeys(std::span<const LogStatus> lost) const;
   // Lines that name the most that each log can lose. The `waiting` ones wait for lost streams.
   std::string Describe(std::span<const LogStatus> lost, const std::set<LogId>& waiting,
                        bool keeps_history, const Branches& branches = {}) const;

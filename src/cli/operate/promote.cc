@@ -128,8 +128,9 @@ Task<Promotion> Report(Site& site, Promotion promotion, std::vector<LogId> plann
 void CheckLog(const LogDescription& log, size_t id, const Reign& latest, bool may_be_empty) {
   if (latest.IsForeignTo(ReignOf(log.settings, log.history, log.end.position))) {
     Fail(Fault::kRefused,
-         "log {} is from another primary than the logs before it; empty this cluster's nodes and "
-         "etcd, and let one primary seed it",
+         "log {} is from another primary than the logs before it. Promote another cluster. Only "
+         "once one has all the data that you want, empty this one's nodes and "
+         "etcd, and let that one seed it",
          id);
   }
   if (!log.whole || (log.end.position == 0 && !may_be_empty)) {

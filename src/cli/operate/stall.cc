@@ -71,14 +71,19 @@ Task<> UntilStalled(Site& site, Stall& stall) {
   }
 }
 
-Task<> UntilServed(Site& site, Duration patience) { co_await site.DescribeLogs(patience); }
+Task<> UntilOpen(Site& site, Duration patience, Stall& stall) {
+  const std::vector<LogDescription> logs = co_await site.DescribeLogs(patience);
+  for (uint32_t log = 0; log < logs.size(); ++log) {
+    if (!logs[log].whole) stall.seeding.insert(LogId{log});
+  }
+}
 
 }  // namespace
 
 Task<Stall> AwaitLogsUnlessStalled(Site& site, Duration patience) {
   Stall stall;
   co_await site.Refresh();
-  co_await FirstOf(UntilServed(site, patience), UntilStalled(site, stall));
+  co_await FirstOf(UntilOpen(site, patience, stall), UntilStalled(site, stall));
   co_return stall;
 }
 

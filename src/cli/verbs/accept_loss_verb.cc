@@ -4,6 +4,7 @@
 #include "cli/verbs/admin.h"
 #include "cli/verbs/verb.h"
 #include "cluster/members/placement/landing_streams.h"
+#include "cluster/members/site/other_copies.h"
 #include "node/messages/log_messages.h"
 #include "node/messages/status_messages.h"
 
@@ -20,6 +21,7 @@ class AcceptLossVerb : public Verb {
     app.add_flag("--empty", request_.empty,
                  "Give up the whole of each log that needs it, or of the one that --log names");
     app.add_flag("--yes", yes_, "Confirm: acknowledged writes are given up for good");
+    app.add_flag("--force", force_, "On a primary, give them up although a peer may hold them");
   }
 
   int Run() override {
@@ -47,7 +49,15 @@ class AcceptLossVerb : public Verb {
     const Settings& settings = admin.view().settings;
     const bool keeps_history = settings.KeptHistory().keep_ms != 0;
     fmt::print("{}", request_.Describe(logs, waiting, keeps_history, settings.branches));
+    const std::optional<std::string> other_copies = DescribeOtherCopies(settings);
+    const bool overlooks_copy = other_copies && request_.MayDropKeys(logs);
+    if (overlooks_copy) fmt::print("{}\n", *other_copies);
     RequireYes();
+    if (overlooks_copy && !force_) {
+      Fail(Fault::kRefused,
+           "nothing was changed, since a peer may hold what this would give up; promote that, or "
+           "add --force");
+    }
 
     Outcomes outcomes;
     GiveUpEnough(admin, logs, outcomes);
@@ -154,6 +164,7 @@ class AcceptLossVerb : public Verb {
   std::string path_;
   LossRequest request_;
   bool yes_ = false;
+  bool force_ = false;
 };
 
 const RegisterVerb<AcceptLossVerb> kAcceptLoss(

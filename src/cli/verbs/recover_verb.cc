@@ -31,7 +31,8 @@ class RecoverVerb : public Verb {
                                   {"nodes_missing", recovery.nodes_missing},
                                   {"logs_waiting", stall.logs},
                                   {"nodes_awaited", stall.nodes},
-                                  {"logs_lost", lost}};
+                                  {"logs_lost", lost},
+                                  {"logs_seeding", stall.seeding}};
       fmt::print("{}\n", report.dump());
     } else if (!recovery.needed) {
       fmt::print("etcd already matches the nodes. Nothing was changed.\n");
@@ -52,9 +53,14 @@ class RecoverVerb : public Verb {
     }
     if (!stall.shortage.empty())
       Fail(Fault::kUnavailable, "the logs cannot write: {}", stall.shortage);
+    if (!stall.seeding.empty()) {
+      Fail(Fault::kUnavailable, "{} of the logs serve nothing until their seed has finished",
+           stall.seeding.size());
+    }
     if (!json_) fmt::print("All logs are served.\n");
     if (!json_ && !recovery.nodes_missing.empty()) {
-      fmt::print("Start or evict the missing nodes: {}\n", fmt::join(recovery.nodes_missing, " "));
+      fmt::print("Start the missing nodes, or evict those whose disks are gone for good: {}\n",
+                 fmt::join(recovery.nodes_missing, " "));
     }
     return kExitSuccess;
   }

@@ -36,7 +36,9 @@ class Status : public Verb {
     for (const NodeConfig& node : admin.config().nodes) {
       addresses.push_back(node.address());
     }
-    co_return BuildReport(co_await SurveyFromOutside(admin.network(), admin.meta(), addresses));
+    Survey survey = co_await SurveyFromOutside(admin.network(), admin.meta(), addresses);
+    survey.listed = admin.config().core.listed_nodes;
+    co_return BuildReport(survey);
   }
 
   std::string Render(const Report& report) const {

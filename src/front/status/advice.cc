@@ -4,6 +4,7 @@
 #include <list>
 
 #include "cluster/members/placement/power_cuts.h"
+#include "cluster/members/site/founders.h"
 #include "front/status/clock_advice.h"
 #include "front/status/etcd_advice.h"
 #include "front/status/link_advice.h"
@@ -100,6 +101,26 @@ void AdviseOnBranches(const Report& report, AdviceList& advice) {
          "Once it has served, free them with `harbor branch drop`. Harbor drops it before the "
          "disks are full."});
   }
+}
+
+// Of a loss, this is said first, since all else that is said offers to give the data up.
+void AdviseOnOtherCopies(const Report& report, AdviceList& advice) {
+  const bool has_lost_keys = std::ranges::any_of(report.logs, &LogReport::has_lost_keys) ||
+                             std::ranges::any_of(report.streams, &LogReport::has_lost_keys);
+  if (!has_lost_keys || !report.other_copies) return;
+  advice.push_front({Severity::kCritical, "other-copy",
+                     "This primary has lost data. Unless its disks return, prefer a promotion to "
+                     "giving that up.",
+                     *report.other_copies});
+}
+
+void AdviseOnFounders(const Report& report, AdviceList& advice) {
+  if (report.absent_founders.empty()) return;
+  advice.push_back({Severity::kCritical, "founding",
+                    fmt::format("No log is made until every node in the file has joined. These "
+                                "have not: {}.",
+                                ListText(report.absent_founders)),
+                    fmt::format("{}.", kRemedyForAbsentFounders)});
 }
 
 void AdviseOnLogs(const Report& report, AdviceList& advice) {
@@ -292,11 +313,12 @@ void AdviseOnSource(const Report& report, AdviceList& advice) {
                       fmt::format("This copy is {} behind.", SpanText(*source.lag.worst_known_ms)),
                       "It cannot catch up until this cluster can store entries again."});
   } else if (source.lag.logs_behind > 0 && source.bytes_per_second > 0) {
-    advice.push_back({SeverityOf(source.lag), "lag",
-                      fmt::format("{} is shipping, but this copy is {} behind.", name,
-                                  SpanText(*source.lag.worst_known_ms)),
-                      "If that does not shrink, run `harbor status` there, and compare both sites' "
-                      "clocks."});
+    advice.push_back(
+        {SeverityOf(source.lag), "lag",
+         fmt::format("{} is shipping, but this copy is {} behind.", name,
+                     SpanText(*source.lag.worst_known_ms)),
+         "If that does not shrink, run `harbor status` there. If that cluster has lost "
+         "data, this copy may be the one to promote. Otherwise compare both sites' clocks."});
   } else if (source.lag.logs_behind > 0) {
     advice.push_back({SeverityOf(source.lag), "source",
                       fmt::format("{} is silent, and this copy is {} behind.", name,
@@ -495,13 +517,17 @@ void AdviseOnCertificates(const Report& report, AdviceList& advice) {
 
 std::vector<Advice> Advise(const Report& report) {
   AdviceList advice;
+  AdviseOnFounders(report, advice);
   AdviseOnRole(report, advice);
   AdviseOnStripes(report, advice);
   AdviseOnNodes(report, advice);
   AdviseOnPowerCuts(report, advice);
   if (report.etcd_answers) advice.splice(advice.end(), AdviseOnEtcd(report.etcd));
   AdviseOnUnwritableDisks(report, advice);
-  if (!report.role.Is<roles::Founding>()) AdviseOnLogs(report, advice);
+  if (!report.role.Is<roles::Founding>() && report.absent_founders.empty()) {
+    AdviseOnLogs(report, advice);
+  }
+  AdviseOnOtherCopies(report, advice);
   AdviseOnStalls(report, advice);
   if (report.source) AdviseOnBacklog(report, advice);
   for (const auto& [name, peer] : report.peers) {

@@ -8,6 +8,8 @@
 #include "cluster/members/placement/health.h"
 #include "cluster/members/placement/landing_streams.h"
 #include "cluster/members/placement/placement.h"
+#include "cluster/members/site/founders.h"
+#include "cluster/members/site/other_copies.h"
 #include "front/status/advice.h"
 #include "node/branches/branch_shedding.h"
 
@@ -141,6 +143,7 @@ LogReport ReportLog(const Survey& survey, LogId id, Holding claim) {
   report.epoch = log.epoch;
   report.problem = UnlessEmpty(log.problem);
   report.has_lost = log.has_lost;
+  report.has_lost_keys = log.MayHaveLostKeys();
   if (!log.open) return report;
 
   report.open = !log.unreadable;
@@ -443,6 +446,8 @@ Report BuildReport(const Survey& survey) {
                 .etcd_answers = survey.etcd_answers,
                 .etcd_is_old = survey.etcd_is_old,
                 .etcd = survey.etcd};
+  report.absent_founders = AbsentFounders(survey.view, survey.listed);
+  report.other_copies = DescribeOtherCopies(settings);
   if (!settings.leader.empty()) report.leader = settings.leader;
   if (settings.TakesWrites()) report.leader = settings.name;
 

@@ -58,6 +58,7 @@ struct LogReport {
   std::optional<std::string> owner;
   bool open = false;
   bool has_lost = false;
+  bool has_lost_keys = false;  // Accepting its loss may cost more than history.
   std::optional<std::string> problem;
   std::optional<Epoch> epoch;
   std::optional<Role> role;
@@ -177,11 +178,13 @@ struct Report {
   bool etcd_answers = false;
   bool etcd_is_old = false;  // It lacks what running nodes have seen in it.
   StoreHealth etcd;
+  std::vector<Address> absent_founders;  // It makes no logs until these nodes have joined.
   // A primary's peers, of which it has some, are all current; or a standby is.
   bool current = false;
   std::optional<WallMs> complete_through_ms;
   std::optional<double> entries_per_second;
   std::map<std::string, PeerReport> peers;
+  std::optional<std::string> other_copies;  // What a primary may do in place of accepting a loss.
   std::optional<SourceReport> source;
   StripeReport stripes;
   RepairReport repair;

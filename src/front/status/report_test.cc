@@ -60,6 +60,30 @@ TEST_F(ReportTest, ASmallSiteOfCopiesIsToldOfPowerCutsBeforehand) {
   EXPECT_EQ(AdviceOn("power-cut"), "");
 }
 
+TEST_F(ReportTest, APrimaryThatHasLostKeysIsToldOfItsPeersFirst) {
+  Log(2).open = false;
+  Log(2).has_lost = true;
+  EXPECT_EQ(Status()["advice"][0]["topic"], "other-copy");
+  EXPECT_HAS(AdviceOn("other-copy"), "may still be at dr. Run `harbor promote --dry-run`");
+  survey_.view.settings.peers[0].paused = true;
+  EXPECT_HAS(AdviceOn("other-copy"), "at dr (paused)");
+  // A promotion would lose the newest writes, and accepting this loss loses none.
+  Log(2).keeps_keys = true;
+  EXPECT_EQ(AdviceOn("other-copy"), "");
+  MakeStandby();
+  Log(2).has_lost = true;
+  EXPECT_EQ(AdviceOn("other-copy"), "");
+}
+
+TEST_F(ReportTest, ANewClusterNamesTheNodesThatItWaitsFor) {
+  survey_.listed = {{"late:7000", {.node = NodeIdOf("late")}}};
+  EXPECT_EQ(AdviceOn("founding"), "");
+  for (uint32_t log = 0; log < survey_.view.settings.logs; ++log) {
+    survey_.view.SetOwner(LogId{log}, {});
+  }
+  EXPECT_HAS(AdviceOn("founding"), "These have not: late:7000");
+}
+
 TEST_F(ReportTest, HealthyPrimaryIsCurrentAndSaysWhatWouldBeLost) {
   Log(7).peers["dr"].lag_ms = 90;
   Log(3).last_time_ms = kNow - 900;

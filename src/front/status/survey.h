@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/members/records/callee.h"
 #include "cluster/members/records/store_health.h"
 #include "front/status/reading.h"
 
@@ -9,6 +10,7 @@ namespace harbor {
 struct Survey {
   WallMs time_ms = 0;
   View view;
+  std::vector<Callee> listed;  // The nodes in the cluster's file, if that is at hand.
   bool etcd_answers = false;
   bool etcd_is_old = false;
   StoreHealth etcd;  // Means nothing unless it answers.

@@ -11,6 +11,9 @@
 
 namespace harbor {
 
+// What a standby owes while its source has yet to name a figure.
+constexpr Position kOwesUnknown = UINT64_MAX;
+
 // An edit costs in proportion to what it changes, however many files and extents there are.
 struct DirectoryState {
   static constexpr size_t kMaxCheckpoints = 3;
@@ -51,7 +54,7 @@ struct DirectoryState {
   Added<std::map<std::string, PeerEvidence>> peer_evidence;
   Added<CatchUpGoal> catch_up;
   Added<std::vector<CopyId>> damaged;  // Keeps the invariant of storage/repair/damage_notes.h.
-  // A standby may have confirmed so much before its disks forgot. See mirror/loss/recollection.h.
+  // A standby may have confirmed so much before its disks forgot. See log/owner/arrears.h.
   Added<Position> owed;
   // The first and last positions that it dropped, the last few times that it went back. No reader
   // goes on from one of them unwarned.

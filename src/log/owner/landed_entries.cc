@@ -28,12 +28,13 @@ bool Voids(Result<Collected>& answer, const Grant& grant, LogId stream) {
 }  // namespace
 
 LandedEntries::LandedEntries(LogContext& context, Directory& directory, LogEntries& entries,
-                             Applier& applier, OwnershipProof& proof, Mutex& turn)
+                             Applier& applier, OwnershipProof& proof, Mutex& turn, Arrears& arrears)
     : context_(context),
       directory_(directory),
       entries_(entries),
       applier_(applier),
       turn_(turn),
+      arrears_(arrears),
       requests_(context, directory, entries, proof),
       own_(context, directory, entries, requests_, turn),
       offered_(grant() && !grant().is_own()),
@@ -223,6 +224,15 @@ Collect LandedEntries::RequestFor(LogId stream, Round round) {
   return request;
 }
 
+// A takeover asks the source what it has confirmed, and makes a new grant. With too few nodes it
+// might not end, so then this owner asks.
+void LandedEntries::HeedDoubt(LogId stream, Epoch doubted_in) {
+  if (!context_.LacksNodes()) {
+    CloseLog(Error(Fault::kNotOwner, "a landing stream could not be sure of its end"));
+  }
+  if (std::exchange(doubts_heeded_[stream], doubted_in) != doubted_in) arrears_.Doubt();
+}
+
 Task<bool> LandedEntries::CollectFrom(std::vector<LogId> streams, Round round) {
   const Grant asked = grant();
   const auto collect = round == Round::kLinearizable ? CollectUntilAnswered : CollectOnce;
@@ -240,10 +250,8 @@ Task<bool> LandedEntries::CollectFrom(std::vector<LogId> streams, Round round) {
     }
     if (!answer->result.ok()) continue;
     Collected& collected = *answer->result;
-    // Only a takeover asks the source what it has confirmed. With too few nodes it might not end.
-    if (!grant().is_own() && MayLackConfirmed(grant(), streams[answer->tag], collected.mishaps) &&
-        !context_.LacksNodes()) {
-      CloseLog(Error(Fault::kNotOwner, "a landing stream could not be sure of its end"));
+    if (!grant().is_own() && MayLackConfirmed(grant(), streams[answer->tag], collected.mishaps)) {
+      HeedDoubt(streams[answer->tag], collected.mishaps.doubted_in);
     }
     ++answered;
     open += collected.open ? 1 : 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "log/commit/applier.h"
+#include "log/owner/arrears.h"
 #include "log/owner/own_grant.h"
 
 namespace harbor {
@@ -11,7 +12,7 @@ class LandedEntries {
  public:
   // `turn` is held by whoever is adding batches to the log or changing who may.
   LandedEntries(LogContext& context, Directory& directory, LogEntries& entries, Applier& applier,
-                OwnershipProof& proof, Mutex& turn);
+                OwnershipProof& proof, Mutex& turn, Arrears& arrears);
 
   // Returns once the log has every entry that a watermark covered at the call, if this node owned
   // it then. Throws kUnavailable if a lander does not answer for some seconds.
@@ -62,6 +63,7 @@ class LandedEntries {
   // Yields whether every lander answered.
   Task<bool> CollectAll(Round round) { return CollectFrom(grant().streams, round); }
   Task<bool> CollectFrom(std::vector<LogId> streams, Round round);
+  void HeedDoubt(LogId stream, Epoch doubted_in);
   Collect RequestFor(LogId stream, Round round);
   Task<> Absorb(std::vector<Chunk> chunks);
   Task<> UntilReached(Position position);
@@ -71,6 +73,8 @@ class LandedEntries {
   LogEntries& entries_;
   Applier& applier_;
   Mutex& turn_;
+  Arrears& arrears_;
+  std::map<LogId, Epoch> doubts_heeded_;  // Of each stream, below full width.
   NodeId sender_{};
   std::optional<NodeId> granted_for_;  // The sender whose streams this owner has granted.
   GrantRequests requests_;

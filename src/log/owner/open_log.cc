@@ -119,7 +119,6 @@ class OpenLog::Served final : public ServedLog {
 
   bool KnowsFilterOf(std::string_view peer) const override { return FilterToldBy(peer) != nullptr; }
 
-  Instant opened_at() const { return opened_at_; }
   bool MayLead(std::string_view peer) const override { return !network_.IsReceiver(peer); }
 
   uint64_t LastReceiptFrom(std::string_view peer) const override {
@@ -210,7 +209,7 @@ OpenLog::OpenLog(LogContext& own_context, TakenOver taken, EngineFactory& engine
     : LogStore(own_context, taken, repairer, [this] { return entries.last_change(); }),
       entries(context, *directory, writer.get(), std::move(taken.landed)),
       applier(context, *directory, entries, engines),
-      landed(context, *directory, entries, applier, proof, turn),
+      landed(context, *directory, entries, applier, proof, turn, arrears),
       executor(context, *directory, entries, applier, proof, turn),
       trimmer(context, *directory, writer.get(), entries, applier, catalog, watermarks_),
       scope(context.CloseOnError()),
@@ -265,21 +264,11 @@ Position OpenLog::LastConfirmedBy(std::string_view peer) const {
 }
 
 Position OpenLog::MayHaveConfirmed(std::string_view peer) const {
-  return watermarks_.Of(peer) ? 0 : inherited_;
+  return std::max(inherited_, watermarks_.Highest(peer));
 }
 
-void OpenLog::PutOffReadsUntil(Position position) { owed_ = std::max(owed_, position); }
-
-// Below full width it could never catch up, unless more nodes are just starting.
 bool OpenLog::IsInArrears() const {
-  return entries.last() < owed_ && state().settings.TakesEntries() &&
-         (context.writable() || context.ExpectsNodes(served_->opened_at()));
-}
-
-Task<> OpenLog::EndArrears() {
-  owed_ = 0;
-  if (!state().owed || !context.writable() || context.LacksNodes()) co_return;
-  co_await directory->Commit({.ends_arrears = true}).Get();
+  return state().settings.TakesEntries() && arrears.PutOffReads(entries.last());
 }
 
 const PeerEvidence* OpenLog::EvidenceOf(std::string_view peer) const {

@@ -33,12 +33,11 @@ class OpenLog : public LogStore {
   void SetSeedReach(const std::string& peer, Position position);
   // The peer's watermark, or one that was withdrawn or stored, which tells it how much it has lost.
   Position LastConfirmedBy(std::string_view peer) const;
-  // The most that the peer can have confirmed to an earlier owner, until it answers this one.
+  // The most that the peer can have confirmed to this owner or an earlier one. No answer of the
+  // peer's lowers it, so a peer that has forgotten entries may ask at any time.
   Position MayHaveConfirmed(std::string_view peer) const;
-  // For a standby that may once have confirmed so much. It lasts until then, or until EndArrears.
-  void PutOffReadsUntil(Position position);
+  // Whether it is a standby that puts reads off for its `arrears`.
   bool IsInArrears() const;
-  Task<> EndArrears();
   // Null unless the directory has some of the cluster that has this name now.
   const PeerEvidence* EvidenceOf(std::string_view peer) const;
   // As it last told this owner or an earlier one. Null if that is not known.
@@ -67,6 +66,7 @@ class OpenLog : public LogStore {
   Mutex turn;  // Held by whoever is adding to the log, or changing who may.
   Signal receipts_wanted;
   std::map<std::string, Filter, std::less<>> peer_filters;  // As told to this owner.
+  Arrears arrears{state().owed.value_or(0)};
   Applier applier;
   LandedEntries landed;
   Executor executor;
@@ -83,7 +83,6 @@ class OpenLog : public LogStore {
   Task<> BindSettings();
 
   const Position inherited_ = entries.last();
-  Position owed_ = state().owed.value_or(0);
   Reign yielded_to_;
   std::shared_ptr<Served> served_;
   Mutex::Guard quiesced_;

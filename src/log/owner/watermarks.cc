@@ -1,5 +1,7 @@
 #include "log/owner/watermarks.h"
 
+#include <algorithm>
+
 namespace harbor {
 
 Watermarks::Mark Watermarks::Find(std::string_view peer) const {
@@ -16,6 +18,8 @@ std::optional<Position> Watermarks::LastConfirmedBy(std::string_view peer) const
   return Find(peer).confirmed;
 }
 
+Position Watermarks::Highest(std::string_view peer) const { return Find(peer).highest; }
+
 Position Watermarks::SeedReach(std::string_view peer) const { return Find(peer).seed_reach; }
 
 bool Watermarks::Move(const std::string& peer, WatermarkMove move) {
@@ -24,14 +28,16 @@ bool Watermarks::Move(const std::string& peer, WatermarkMove move) {
       if (Of(peer) >= move.position) return false;
       [[fallthrough]];
     case WatermarkMove::Kind::kSet:
-      marks_[peer] = {.confirmed = move.position};
+      marks_[peer] = {.confirmed = move.position,
+                      .highest = std::max(Highest(peer), move.position)};
       break;
     case WatermarkMove::Kind::kClear:
       marks_.erase(peer);
       break;
     case WatermarkMove::Kind::kWithdraw:
       marks_[peer] = {.confirmed = LastConfirmedBy(peer).value_or(move.position),
-                      .withdrawn = true};
+                      .withdrawn = true,
+                      .highest = Highest(peer)};
       break;
   }
   return true;

@@ -38,6 +38,8 @@ class Watermarks {
   std::optional<Position> Of(std::string_view peer) const;
   // The watermark, or the last one before it was withdrawn.
   std::optional<Position> LastConfirmedBy(std::string_view peer) const;
+  // The most that it has confirmed since it was last cleared, whatever it has answered since.
+  Position Highest(std::string_view peer) const;
   // As ServedLog's.
   Position SeedReach(std::string_view peer) const;
 
@@ -51,6 +53,7 @@ class Watermarks {
     std::optional<Position> confirmed;
     bool withdrawn = false;
     Position seed_reach = 0;
+    Position highest = 0;
   };
 
   Mark Find(std::string_view peer) const;

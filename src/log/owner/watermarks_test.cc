@@ -17,6 +17,7 @@ TEST(Watermarks, AReceiptOnlyRaisesOneAndAnAnswerMayLowerIt) {
   EXPECT_EQ(marks.Of("dr"), 7);
   EXPECT_TRUE(marks.Move("dr", Move::Set(5)));
   EXPECT_EQ(marks.Of("dr"), 5);
+  EXPECT_EQ(marks.Highest("dr"), 7);
   EXPECT_EQ(marks.Of("audit"), std::nullopt);
 }
 

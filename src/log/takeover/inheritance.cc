@@ -71,10 +71,10 @@ bool GoOnWithout(const LogContext& context, Inheritance& found) {
   return true;
 }
 
-// With the takeover's first commit, since no later owner will ask the source again.
+// With the takeover's first commit, since no later takeover will ask the source again.
 void NoteArrears(Inheritance& found, Position possible) {
   DirectoryState& state = found.state;
-  if (possible <= found.end() || state.settings.level < FormatLevel::kSafeguards) return;
+  if (possible <= found.end()) return;
   state.owed = std::max(state.owed.value_or(0), possible);
 }
 

@@ -10,8 +10,9 @@ namespace harbor {
 struct Recollection {
   std::string cluster;
   Position committed = 0;
-  Position certain = 0;   // So much of that holds whatever a silent cluster may say later.
-  Position possible = 0;  // Its source cannot rule out that it has confirmed so much.
+  Position certain = 0;  // So much of that holds whatever a silent cluster may say later.
+  // Its source cannot rule out that it has confirmed so much. kOwesUnknown if that is silent.
+  Position possible = 0;
 };
 
 // Asks the clusters that a log with this directory and this end ships to or from. Returns soon,

@@ -18,6 +18,8 @@ namespace {
 constexpr Duration kPatience = 1s;
 // For one that is only slow.
 constexpr Duration kLongestPatience = 8s;
+// For one that has just answered a probe, while nothing waits for it.
+constexpr Duration kPatienceWithFork = 1min;
 // For a source that is far away.
 constexpr Duration kPatienceWithSource = 3s;
 constexpr Duration kLongestProof = 700ms;
@@ -26,8 +28,6 @@ constexpr Duration kLookInterval = 500ms;
 constexpr Duration kAskAgainInterval = 5s;
 // A source that is lost must not keep its standby from being read.
 constexpr Duration kLongestSilenceInArrears = 5s;
-// Nor must one that answers and cannot ship.
-constexpr Duration kLongestUnfedInArrears = 1min;
 
 using Answers = Poll<std::string, Recalled>;
 
@@ -102,15 +102,25 @@ Task<Recalled> AskUnlessSilent(Cluster& cluster, PeerLink& link, Peer peer, Reca
 
 using Asker = std::function<Task<Recalled>(Peer, Recall, Contact&)>;
 
-Task<Answers> AskAll(Asker ask, LogId log, const DirectoryState& state, Position last,
-                     Duration patience, std::optional<Instant> source_awaited_since = {}) {
-  const Recall request{
-      {log, state.settings.id}, state.settings.name, last, state.history.IdAt(last)};
+// A standby's.
+Peer SourceOf(const DirectoryState& state) { return {state.origin.name, state.origin.addresses}; }
+
+bool HasSource(const DirectoryState& state) {
+  return state.settings.TakesEntries() && !state.origin.name.empty();
+}
+
+std::vector<Peer> PeersAndSource(const DirectoryState& state) {
   std::vector<Peer> peers = state.settings.peers;
   std::erase_if(peers, [&](const Peer& peer) { return IsSource(state, peer.name); });
-  if (state.settings.TakesEntries() && !state.origin.name.empty()) {
-    peers.push_back({state.origin.name, state.origin.addresses});
-  }
+  if (HasSource(state)) peers.push_back(SourceOf(state));
+  return peers;
+}
+
+Task<Answers> AskAll(Asker ask, std::vector<Peer> peers, LogId log, const DirectoryState& state,
+                     Position last, Duration patience,
+                     std::optional<Instant> source_awaited_since = {}) {
+  const Recall request{
+      {log, state.settings.id}, state.settings.name, last, state.history.IdAt(last)};
   Answers answers;
   std::vector<Contact> contacts(peers.size(), {.give_up = Now() + patience});
   Gather<Recalled> calls;
@@ -122,7 +132,7 @@ Task<Answers> AskAll(Asker ask, LogId log, const DirectoryState& state, Position
     answers.NoteAsked(peers[i].name);
     calls.Add(i, ask(peers[i], request, contacts[i]));
   }
-  const auto deadline = [&contacts, latest = Now() + kLongestPatience] {
+  const auto deadline = [&contacts, latest = Now() + std::max(patience, kLongestPatience)] {
     return std::min(latest, std::ranges::max(contacts, {}, &Contact::give_up).give_up);
   };
   while (calls.pending() > 0 && Now() < deadline()) {
@@ -202,7 +212,7 @@ Task<> StopIfLost(LogContext& context, Recollection best) {
 
 Task<> OfferToSource(OpenLog& open_log, PeerLinks& links, Position last) {
   const DirectoryState& state = open_log.state();
-  const Peer source{state.origin.name, state.origin.addresses};
+  const Peer source = SourceOf(state);
   OfferEvidence offer{{open_log.id(), state.settings.id},
                       state.settings.name,
                       {.reign = ReignOf(state.settings, state.history, last),
@@ -233,24 +243,24 @@ bool HasWaivedClaims(const OpenLog& open_log, const std::string& name,
          open_log.context.cluster.network().IsReceiver(name);
 }
 
-// Doubles `patience` while any is silent, so that no link is too slow for a witness.
-Task<> AskAgain(OpenLog& open_log, PeerLinks& links, Duration& patience,
-                const std::set<ClusterId>& agreeing) {
+// Yields whether any of `peers` was silent.
+Task<bool> AskAgain(OpenLog& open_log, PeerLinks& links, std::vector<Peer> peers, Duration patience,
+                    const std::set<ClusterId>& agreeing) {
   LogContext& context = open_log.context;
   const DirectoryState& state = open_log.state();
   const Role role = state.settings.role.shown();
-  if (!CanBeWeighed(state, open_log.entries.last())) co_return;
+  if (!CanBeWeighed(state, open_log.entries.last())) co_return false;
   const auto ask = [&](const Peer& peer, const Recall& request, Contact& contact) {
     return AskUnlessSilent(context.cluster, links.To(peer), peer, request, contact);
   };
-  const Answers poll =
-      co_await AskAll(ask, open_log.id(), state, open_log.entries.last(), patience);
-  if (!poll.silent().empty()) patience = std::min(2 * patience, kLongestPatience);
+  const Answers poll = co_await AskAll(ask, std::move(peers), open_log.id(), state,
+                                       open_log.entries.last(), patience);
+  const bool has_silent = !poll.silent().empty();
   const auto& answers = poll.answers();
-  if (answers.empty()) co_return;
+  if (answers.empty()) co_return has_silent;
   // Only now, so that it covers all that the answers can rightly know of.
   const Position last = co_await open_log.ConfirmLast();
-  if (state.settings.role != role || !CanBeWeighed(state, last)) co_return;
+  if (state.settings.role != role || !CanBeWeighed(state, last)) co_return has_silent;
   const Scales scales(state, last);
   Recollection best;
   bool source_lacks_some = false;
@@ -267,22 +277,28 @@ Task<> AskAgain(OpenLog& open_log, PeerLinks& links, Duration& patience,
   }
   if (source_lacks_some && best.committed == 0) co_await OfferToSource(open_log, links, last);
   co_await StopIfLost(context, std::move(best));
+  co_return has_silent;
 }
 
-Task<bool> SourceWillShipMore(OpenLog& open_log, PeerLinks& links) {
+// Gives the source's answer, or its silence, to the log's arrears.
+Task<> AskAboutArrears(OpenLog& open_log, PeerLinks& links) {
   const DirectoryState& state = open_log.state();
+  Arrears& arrears = open_log.arrears;
   const Position last = open_log.entries.last();
-  const Peer source{state.origin.name, state.origin.addresses};
-  if (source.addresses.empty()) co_return false;
-  const Recall request{
-      {open_log.id(), state.settings.id}, state.settings.name, last, state.history.IdAt(last)};
-  Contact contact;
-  Gather<Recalled> call;
-  call.Add(0, KeepAsking(open_log.context.cluster, links.To(source), source, request, contact));
-  auto answer = co_await call.Next(Now() + kLongestSilenceInArrears);
-  if (!answer || !answer->result.ok() || !CanBeWeighed(state, last)) co_return false;
-  const Recalled& word = *answer->result;
-  co_return word.possible.has_value() && Scales(state, last).FromSource(word, word.last) > 0;
+  const uint64_t doubts = arrears.doubts();
+  const auto ask = [&](const Peer& peer, const Recall& request, Contact& contact) {
+    const auto asker = open_log.IsInArrears() ? KeepAsking : AskUnlessSilent;
+    return asker(open_log.context.cluster, links.To(peer), peer, request, contact);
+  };
+  const Answers poll =
+      co_await AskAll(ask, {SourceOf(state)}, open_log.id(), state, last, kLongestSilenceInArrears);
+  if (arrears.doubts() != doubts || !CanBeWeighed(state, last)) co_return;
+  if (poll.answers().empty()) co_return arrears.NoteSilence(last);
+  const Recalled& word = poll.answers().begin()->second;
+  const Scales scales(state, last);
+  arrears.NoteWord(scales.FromSource(word, std::max(word.confirmed, word.possible.value_or(0))));
+  const bool may_ship = word.possible.has_value() || word.confirmed > last;
+  if (!may_ship || scales.FromSource(word, word.last) == 0) arrears.End();
 }
 
 // What a source's owner knows of one peer's watermark.
@@ -360,13 +376,14 @@ Task<Recollection> AskPeersAbout(Cluster& cluster, PeerLinks& links, LogId log,
   const auto ask = [&](const Peer& peer, const Recall& request, Contact& contact) {
     return KeepAsking(cluster, links.To(peer), peer, request, contact);
   };
-  const Answers poll = co_await AskAll(ask, log, state, last, kPatience, began);
+  const Answers poll =
+      co_await AskAll(ask, PeersAndSource(state), log, state, last, kPatience, began);
   const auto& answers = poll.answers();
   const bool source_answers = answers.contains(state.origin.name);
   const Scales scales(state, last);
   Recollection best;
   Position certain = 0;
-  Position possible = 0;
+  Position possible = HasSource(state) ? kOwesUnknown : 0;
   for (const auto& [name, answer] : answers) {
     if (IsSource(state, name)) {
       const Position known = scales.FromSource(answer, answer.confirmed);
@@ -385,7 +402,8 @@ Task<Recollection> AskPeersAbout(Cluster& cluster, PeerLinks& links, LogId log,
   co_return best;
 }
 
-Task<> HeedLateWitnesses(OpenLog& open_log, PeerLinks& links, std::function<bool()> has_fork) {
+Task<> HeedLateWitnesses(OpenLog& open_log, PeerLinks& links,
+                         std::function<std::vector<Peer>()> forked) {
   Position seen = 0;
   Instant may_ask_at{};
   Duration patience = kPatience;
@@ -398,9 +416,15 @@ Task<> HeedLateWitnesses(OpenLog& open_log, PeerLinks& links, std::function<bool
       seen = open_log.entries.last();
       may_ask_at = Now() + kAskAgainInterval;
     }
-    const bool is_due = settings.TakesWrites() ? has_fork() : settings.TakesEntries();
-    if (is_due && Now() >= may_ask_at) {
-      std::ignore = co_await Try(AskAgain(open_log, links, patience, agreeing));
+    std::vector<Peer> peers;
+    if (Now() >= may_ask_at && !settings.IsFrozen()) {
+      peers = settings.TakesWrites() ? forked() : PeersAndSource(open_log.state());
+    }
+    if (!peers.empty()) {
+      const Duration limit = settings.TakesWrites() ? kPatienceWithFork : patience;
+      auto has_silent = co_await Try(AskAgain(open_log, links, std::move(peers), limit, agreeing));
+      // So that no link is too slow for a witness.
+      if (has_silent.ok() && *has_silent) patience = std::min(2 * patience, kLongestPatience);
       may_ask_at = Now() + kAskAgainInterval;
     }
     co_await Sleep(kLookInterval);
@@ -408,20 +432,23 @@ Task<> HeedLateWitnesses(OpenLog& open_log, PeerLinks& links, std::function<bool
 }
 
 Task<> SeeArrearsThrough(OpenLog& open_log, PeerLinks& links) {
-  Position seen = open_log.entries.last();
-  for (Instant fed_at = Now(); Now() < fed_at + kLongestUnfedInArrears;) {
-    co_await Sleep(kPatience);
-    if (!open_log.IsInArrears()) break;
-    const auto is_fed = [&] { return open_log.entries.last() != seen; };
-    const bool expects_more = is_fed() || co_await SourceWillShipMore(open_log, links);
-    if (is_fed()) {
-      seen = open_log.entries.last();
-      fed_at = Now();
-    } else if (!expects_more) {
-      break;
+  const DirectoryState& state = open_log.state();
+  LogContext& context = open_log.context;
+  Arrears& arrears = open_log.arrears;
+  for (Position seen = open_log.entries.last();;) {
+    const Position last = open_log.entries.last();
+    if (!HasSource(state) || !CanBeWeighed(state, last)) arrears.End();
+    if (arrears.Remain(last)) {
+      const bool is_fed = std::exchange(seen, last) != last;
+      if (!is_fed || !arrears.is_named()) co_await AskAboutArrears(open_log, links);
+      co_await arrears.doubted().Wait(Now() + kPatience);
+    } else if (state.owed && context.writable() && !context.LacksNodes()) {
+      const auto ended = co_await Try(open_log.directory->Commit({.ends_arrears = true}).Get());
+      if (!ended.ok()) co_await Sleep(kPatience);
+    } else {
+      co_await arrears.doubted().Wait();
     }
   }
-  std::ignore = co_await Try(open_log.EndArrears());
 }
 
 }  // namespace harbor

@@ -18,7 +18,7 @@ struct Recalled {
   History history;
   Position last = 0;
   bool has_other_source = false;  // Which may have shipped the rest of a term.
-  // The asker may have confirmed so much to an owner that took its watermark with it.
+  // The asker may have confirmed so much. Absent if it is not to wait for more from here.
   Added<Position> possible;
   HARBOR_FIELDS(reign, confirmed, trimmed, history, last, has_other_source, possible);
 };
@@ -65,12 +65,12 @@ Task<Empty> WeighEvidence(OpenLog& open_log, OfferEvidence offer);
 Task<Recollection> AskPeersAbout(Cluster& cluster, PeerLinks& links, LogId log,
                                  const DirectoryState& state, Position last, Instant began);
 
-// Stops the log if one that was not in reach then turns out to know of more. They are asked while
-// `has_fork` on a primary, and while nothing arrives on a standby. Never ends.
-Task<> HeedLateWitnesses(OpenLog& open_log, PeerLinks& links, std::function<bool()> has_fork);
+// Stops the log if one that was not in reach then turns out to know of more. A primary asks those
+// that are `forked`, and a standby asks all while nothing arrives. Never ends.
+Task<> HeedLateWitnesses(OpenLog& open_log, PeerLinks& links,
+                         std::function<std::vector<Peer>()> forked);
 
-// A standby is not read while it lacks what it may once have confirmed, unless its source is silent
-// or does not ship that. Returns once the log is read again.
+// Asks a standby's source for as long as the log has arrears. Never ends.
 Task<> SeeArrearsThrough(OpenLog& open_log, PeerLinks& links);
 
 }  // namespace harbor

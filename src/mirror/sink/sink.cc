@@ -50,6 +50,10 @@ Future<SinkState> Sink::Answer(Probe probe) { return Start(scope_, Describe(std:
 Task<SinkState> Sink::Describe(Probe probe) {
   co_await YieldIfOutranked(open_log_, probe.news);
   sources_.NoteCall(probe.route.from, {probe.source_name, probe.source_addresses});
+  // An early probe does not know the source's end.
+  if (probe.last > 0 && probe.source_name == open_log_.state().origin.name) {
+    open_log_.arrears.NoteSourceEnd(probe.last);
+  }
   if (probe.time && open_log_.state().settings.TakesEntries()) HearSource(open_log_, *probe.time);
   std::optional<std::string> damage = open_log_.landed.WhyUnsound();
   if (!damage) {

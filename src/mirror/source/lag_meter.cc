@@ -40,6 +40,8 @@ void LagMeter::Note(Position position, WallMs not_before_ms) const {
 std::optional<int64_t> LagMeter::LagMs(WallMs not_before_ms) const {
   const bool answered = open_log_.watermarks().Of(peer_).has_value();
   if (!answered && Now() - started_at_ < kFirstAnswerWait) return {};
+  // A deposed log has forgotten its watermarks, and its first entry says nothing of the fork.
+  if (!answered && open_log_.state().settings.IsFrozen()) return {};
   const Position oldest = Oldest();
   if (oldest > open_log_.entries.last()) return 0;
   Note(oldest, not_before_ms);

@@ -8,6 +8,7 @@
 #include "cluster/members/placement/health.h"
 #include "cluster/members/placement/landing_streams.h"
 #include "cluster/members/placement/move_pacing.h"
+#include "cluster/members/site/founders.h"
 #include "log/directory/heir_warming.h"
 #include "log/format/past_states.h"
 #include "log/format/step_back.h"
@@ -66,10 +67,10 @@ std::vector<NodeId> HoldersToRecover(const OpenLog& open_log) {
   return nodes;
 }
 
-Task<Recollection> AskAndNoteArrears(RecallDesk& desk, Position& owed, LogId log,
+Task<Recollection> AskAndNoteSilence(RecallDesk& desk, bool& source_is_silent, LogId log,
                                      const DirectoryState& state, Position last) {
   const Recollection known = co_await desk.Ask(log, state, last);
-  owed = std::max(owed, known.possible);
+  source_is_silent = known.possible == kOwesUnknown;
   co_return known;
 }
 
@@ -202,11 +203,9 @@ void LogHost::Reconcile(Scope& logs, bool balance) {
   for (const LogId log : AllLogs(view())) {
     if (view().OwnerOf(log).node == self()) adopt(log);
   }
-  // A few empty nodes in an etcd that was lost must not pass for a new cluster.
-  const size_t founders =
-      std::max(view().settings.code.width(), options_.listed_nodes.size() / 2 + 1);
-  const bool can_create =
-      balance && view().members.size() >= founders && !view().settings.role.Is<roles::Founding>();
+  const bool can_create = balance && view().members.size() >= view().settings.code.width() &&
+                          !view().settings.role.Is<roles::Founding>() &&
+                          AbsentFounders(view(), options_.listed_nodes).empty();
   const bool lands = (view().settings.TakesEntries() && options_.open_log.landing) ||
                      (view().settings.TakesWrites() && options_.open_log.landing_bytes > 0);
   std::vector<Move> moves = PlanStreamMoves(view(), lands);
@@ -320,15 +319,16 @@ Task<> LogHost::Serve(Held& held) {
         links_.To(peer).ProbeEarly(log);
       }
     }
-    Position owed = 0;
+    bool source_is_silent = false;
     const AskPeers ask_peers =
-        std::bind_front(AskAndNoteArrears, std::ref(recalls_), std::ref(owed), log);
+        std::bind_front(AskAndNoteSilence, std::ref(recalls_), std::ref(source_is_silent), log);
     TakenOver taken = co_await TakeOver(context, ask_peers);
     if (IsBranchLog(log)) {
       co_await FirstOf(ForkIfNew(context, *taken.directory), context.UntilClosed());
     }
     held.open = std::make_unique<Hosted>(context, std::move(taken), *this);
-    held.open->open_log.PutOffReadsUntil(owed);
+    OpenLog& open_log = held.open->open_log;
+    if (source_is_silent) open_log.arrears.NoteSilence(open_log.entries.last());
   }
   consents_.Forget(log);
   retries_.erase(log);
@@ -600,6 +600,8 @@ std::vector<LogStatus> LogHost::StatusWhere(bool (*is_wanted)(LogId)) const {
       status.awaited = searching->nodes;
     status.has_lost = standing.HasLost();
     status.remedy = standing.remedy();
+    if (const Loss* loss = standing.loss())
+      status.keeps_keys = loss->kind == Loss::Kind::kRebuildable;
     logs.push_back(std::move(status));
   }
   return logs;

@@ -114,8 +114,7 @@ Task<> Membership::Join() {
 Task<> Membership::TryToJoin() {
   View view = co_await relay_.ReadView();
   if (!identity_ && view.OwnerOf(LogId{0}).epoch == Epoch{}) {
-    is_founder_ = true;
-    co_await RequireNoEarlierCluster(cluster_, view, listed_, initial_, started_at_);
+    co_await RequireNoEarlierCluster(cluster_, view, listed_, started_at_);
   }
   if (view.settings.version == 0) {
     co_await Create();
@@ -254,8 +253,9 @@ Task<> Membership::CheckSettings(const Settings& settings) {
       identity_->cluster != settings.id && (settings.generation == 0 || co_await HoldsBlocks());
   if (foreign) {
     Fail(Fault::kUnavailable,
-         "this node's data is of cluster {:016x}, and etcd holds {:016x}. Put the right disk "
-         "back, or empty this one; if it is etcd that was lost, run `harbor recover`",
+         "this node's data is of cluster {:016x}, and etcd holds {:016x}. If etcd was lost, run "
+         "`harbor recover`. Otherwise put the right disk back, or set this folder aside, since it "
+         "may be the only copy",
          Raw(identity_->cluster), Raw(settings.id));
   }
   if (identity_->generation > settings.generation) {
@@ -281,7 +281,9 @@ void Membership::RefuseAsEvicted(const Member& known, ClusterId cluster) const {
          "etcd is older than the disks: this node has joined again since it was evicted; keep its "
          "data, and run `harbor recover --force`");
   }
-  Fail(Fault::kRefused, "this node was evicted; empty its data folder to let it join again");
+  Fail(Fault::kRefused,
+       "this node was evicted; empty its data folder to let it join again, but keep the contents "
+       "while `harbor status` reports lost data");
 }
 
 Task<Member> Membership::Register(const View& view, bool disk_is_new) {
@@ -410,9 +412,7 @@ Task<> Membership::KeepIdentity() {
   }
 }
 
-Task<> Membership::WatchAbsentFounders() {
-  return WatchForEarlierCluster(cluster_, is_founder_ ? listed_ : std::vector<Callee>{});
-}
+Task<> Membership::WatchAbsentFounders() { return WarnOfAbsentFounders(cluster_, listed_); }
 
 Task<> Membership::AnnounceStop() {
   const auto stop = [incarnation = self_.incarnation](Member& member) {

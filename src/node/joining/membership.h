@@ -47,7 +47,7 @@ class Membership {
   Task<> UntilOutgrown();
   // Whether that was found, there or by Join. The process must then end.
   bool is_outgrown() const { return is_outgrown_; }
-  // As WatchForEarlierCluster, if this process took part in founding the cluster.
+  // As WarnOfAbsentFounders.
   Task<> WatchAbsentFounders();
   Task<> AnnounceStop();
 
@@ -84,7 +84,6 @@ class Membership {
   std::vector<Callee> listed_;
   bool moved_;
   const Instant started_at_ = Now();
-  bool is_founder_ = false;  // It joined with a new disk, before there were any logs.
   std::optional<Identity> identity_;
   bool has_old_identity_ = false;
   bool was_superseded_ = false;

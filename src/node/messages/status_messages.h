@@ -45,13 +45,15 @@ struct LogStatus {
   Position ruler_since = 0;           // The first of the entries in a row that have that one.
   PastUsage past;
   Added<std::vector<Bytes>> prefixes;  // Of the keys that a filtered copy holds.
+  Added<bool> keeps_keys;              // What it has lost can be built again.
 
+  bool MayHaveLostKeys() const { return has_lost && !keeps_keys.value_or(false); }
   // Without history and pins. Repair counts the whole only now and then.
   uint64_t DataBytes() const { return health.data_bytes - std::min(past.bytes, health.data_bytes); }
   HARBOR_FIELDS(id, epoch, open, writable, problem, role, settings_version, era, first, last,
                 applied, last_time_ms, seeding, source, staleness_ms, log_bytes, peers, health,
                 bytes_received, awaited, stalled_ms, has_lost, last_steady_ms, unreadable, remedy,
-                last_break, open_gaps, ruler, ruler_since, backlog_ms, past, prefixes);
+                last_break, open_gaps, ruler, ruler_since, backlog_ms, past, prefixes, keeps_keys);
 };
 
 // Of a cluster that has a witness.

@@ -1,7 +1,5 @@
 // More than m disks lose a part of a landing stream that a primary's logs commit in.
 
-#include <gtest/gtest-spi.h>
-
 #include "cli/operate/loss_request.h"
 #include "cli/operate/lost_streams.h"
 #include "mirror/wire/messages.h"
@@ -321,10 +319,10 @@ TEST_P(StandbysStream, ThatLeftNoTraceIsNoticedByTheSource) {
   EXPECT_NE(lost->problem.find(fmt::format("knows that {} was", last)), std::string::npos);
 }
 
-class OpenBugOfAStandbysStream : public StandbysStream {};
-INSTANTIATE_TEST_SUITE_P(OwnerLives, OpenBugOfAStandbysStream, testing::Values(false));
+class NarrowStandbysStream : public StandbysStream {};
+INSTANTIATE_TEST_SUITE_P(OwnerLives, NarrowStandbysStream, testing::Values(false));
 
-TEST_P(OpenBugOfAStandbysStream, AnOpenLogIgnoresItsDoubtBelowFullWidth) {
+TEST_P(NarrowStandbysStream, ThatLeftNoTraceHasTheOpenLogAskItsSource) {
   StartApart();
   scenario_->monitor().AllowGoingBack(dr());
   const Position last = RestartHolders(/*forget=*/true);
@@ -335,9 +333,9 @@ TEST_P(OpenBugOfAStandbysStream, AnOpenLogIgnoresItsDoubtBelowFullWidth) {
   bool is_short = false;
   for (const Instant end = Now() + 20s; Now() < end; scenario_->RunFor(50ms)) {
     auto read = scenario_->TryOnce(dr(), Scenario::Request::kReadAll);
-    is_short = read.ok() && *read < last;
+    is_short |= read.ok() && *read < last;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_short), "is_short");
+  EXPECT_FALSE(is_short);
 }
 
 TEST_P(StandbysStream, ThatLostNothingCostsOneTakeoverAndNoLaterOneAsksTheSource) {

@@ -1,9 +1,10 @@
 // More than m disks forget the end of a log.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "mirror/loss/recollection.h"
+#include "testkit/simulator/lost_extents.h"
+#include "testkit/simulator/operator.h"
 #include "testkit/simulator/scenario.h"
 
 namespace harbor::simulate {
@@ -264,10 +265,111 @@ TEST(LostTail, AStandbyIsNotReadShortIfItsNodesStartOneByOne) {
   }
 }
 
-TEST(OpenBug, AStandbyIsReadShortAfterAMinuteWithNoEntry) {
-  const bool is_short = std::ranges::any_of(
-      std::array{1, 2, 3}, std::bind_front(IsReadShortBesideItsSource, false, 70s));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_short), "is_short");
+TEST(LostTail, AStandbyIsNotReadShortHoweverLongNoEntryComes) {
+  EXPECT_FALSE(std::ranges::any_of(std::array{1, 2, 3},
+                                   std::bind_front(IsReadShortBesideItsSource, false, 5min)));
+}
+
+// A standby's disks have forgotten entries that its source knows of. It has yet to ask.
+class ForgetfulStandby : public testing::TestWithParam<uint64_t> {
+ protected:
+  static Plan WidePair() {
+    Plan plan = QuietPair();
+    plan.sites[1].code = kWide;
+    plan.sites[1].nodes = kWide.width();
+    return plan;
+  }
+
+  ForgetfulStandby() {
+    scenario_.monitor().AllowGoingBack(dr_);
+    dr_.ledger(kLog).AllowGoingBack();
+  }
+
+  Result<Position> Read() { return scenario_.TryOnce(dr_, Scenario::Request::kReadAll); }
+
+  // Nothing unless the log is read, and then whether it lacks what it had confirmed.
+  std::optional<bool> IsReadShortAfter(Duration wait) {
+    scenario_.RunFor(wait);
+    Result<Position> read = Read();
+    return read.ok() ? std::optional(*read < confirmed_) : std::nullopt;
+  }
+
+  void CutLink() {
+    scenario_.intercept = [](const Scenario::Message& message) {
+      return Scenario::Fate{.lost = CrossesLink(message)};
+    };
+  }
+
+  Scenario scenario_{WidePair(), GetParam()};
+  Site& dr_ = scenario_.dr();
+  const Position confirmed_ = LoseMirroredEntries(scenario_, dr_);
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, ForgetfulStandby, testing::Values(1, 2, 3));
+
+TEST_P(ForgetfulStandby, IsNotReadShortBelowFullWidthUntilItsSourceIsGone) {
+  dr_.nodes().back().machine.Crash();
+  Restart(scenario_.primary());
+  EXPECT_NE(IsReadShortAfter(2min), true);
+  CutLink();
+  scenario_.RunFor(15s);
+  EXPECT_TRUE(Read().ok() || FindLost(dr_, kLog)) << scenario_.Describe();
+}
+
+TEST_P(ForgetfulStandby, PutsReadsOffAgainOnceItsSourceIsBack) {
+  scenario_.intercept = OnlyQuestionsCross;
+  Restart(scenario_.primary());
+  EXPECT_NE(IsReadShortAfter(10s), true);
+  CutLink();
+  scenario_.RunFor(1min);
+  scenario_.intercept = OnlyQuestionsCross;
+  EXPECT_NE(IsReadShortAfter(10s), true);
+}
+
+TEST_P(ForgetfulStandby, ThatOpenedBehindACutAsksAfterAMoveAndAProbe) {
+  CutLink();
+  EXPECT_EQ(IsReadShortAfter(20s), true);
+  dr_.Boot(scenario_.Owner(dr_));
+  EXPECT_EQ(IsReadShortAfter(20s), true);
+  // The source hears where the log ends, and lowers its watermark, before it is asked.
+  const auto crosses = [this](std::set<std::string_view> methods) {
+    scenario_.intercept = [methods](const Scenario::Message& message) {
+      return Scenario::Fate{.lost = CrossesLink(message) && !methods.contains(message.method)};
+    };
+  };
+  crosses({Locate::kMethod, Probe::kMethod});
+  scenario_.RunFor(20s);
+  ASSERT_LT(scenario_.Watermark(), confirmed_);
+  crosses({Locate::kMethod, Probe::kMethod, Recall::kMethod});
+  EXPECT_EQ(IsReadShortAfter(10s), std::nullopt);
+  scenario_.intercept = nullptr;
+  EXPECT_EQ(IsReadShortAfter(20s), false);
+}
+
+TEST(LostTail, AStandbyIsPromotedThoughItNeverHeardItsSourceAfterARestart) {
+  Scenario scenario(QuietPair());
+  const Position confirmed = scenario.Write();
+  scenario.AwaitWatermark(confirmed);
+  scenario.world().fabric().Cut("primary", "dr");
+  Restart(scenario.dr());
+  scenario.Owner(scenario.dr());
+  Operator user(scenario);
+  ASSERT_TRUE(scenario.Attempt(user.Promote(scenario.dr(), /*consistent=*/false)).ok());
+  auto read = scenario.TryOnce(scenario.dr(), Scenario::Request::kReadAll);
+  EXPECT_TRUE(read.ok() && *read >= confirmed);
+}
+
+TEST(LostTail, AnIntactStandbyThatRestartedBehindACutIsReadWhileItCatchesUp) {
+  Scenario scenario(QuietPair());
+  const Position confirmed = scenario.Write();
+  scenario.AwaitWatermark(confirmed);
+  scenario.world().fabric().Cut("primary", "dr");
+  scenario.Write(5);
+  Restart(scenario.dr());
+  EXPECT_TRUE(ExpectNoReadBelow(scenario, scenario.dr(), confirmed));
+  scenario.intercept = OnlyQuestionsCross;
+  scenario.world().fabric().Heal();
+  scenario.RunFor(20s);
+  EXPECT_TRUE(scenario.TryOnce(scenario.dr(), Scenario::Request::kReadAll).ok());
 }
 
 TEST(LostTail, AStandbyIsReadThoughItsSourceIsLostBeforeItHasCaughtUp) {
@@ -290,6 +392,27 @@ TEST(LostTail, ASourceIsHeardOverASlowLink) {
     return Scenario::Fate{.delay = CrossesLink(message) ? 1200ms : 0ms};
   };
   EXPECT_FALSE(ExpectNoReadBelow(scenario, scenario.dr(), last));
+}
+
+TEST(LostTail, ALateWitnessStopsAPrimaryWithinSomeRoundTrips) {
+  for (const Duration delay : {20ms, 700ms}) {
+    Scenario scenario(QuietPair());
+    Site& primary = scenario.primary();
+    const Position last = LoseMirroredEntries(scenario, primary);
+    scenario.monitor().AllowGoingBack(primary);
+    primary.ledger(kLog).AllowGoingBack();
+    primary.ledger(kLog).Fork(Epoch{Raw(primary.view().OwnerOf(kLog).epoch) + 1}, last - 3);
+    scenario.intercept = [](const Scenario::Message& message) {
+      return Scenario::Fate{.lost = CrossesLink(message)};
+    };
+    scenario.RunFor(30s);
+    ASSERT_NE(primary.Owner(kLog), nullptr);
+    scenario.intercept = [delay](const Scenario::Message& message) {
+      return Scenario::Fate{.delay = CrossesLink(message) ? delay : Duration{}};
+    };
+    const auto is_stopped = [&] { return primary.Owner(kLog) == nullptr; };
+    EXPECT_TRUE(scenario.RunUntil(is_stopped, 8s + 10 * delay)) << delay / 1ms;
+  }
 }
 
 TEST(LostTail, APrimaryGivesAnAilingStandbyOnlyASecond) {

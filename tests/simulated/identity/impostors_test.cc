@@ -131,6 +131,9 @@ TEST_F(Impostor, OnAnEarlierClustersDiskCountsAsOneLossInARecovery) {
   site_.etcd().Wipe();
   site_.Destroy(*holders_[1]);
   Operator user(scenario_);
+  EXPECT_TRUE(scenario_.Attempt(user.Recover(site_, listed)).Is(Fault::kRefused));
+  // The operator chooses by stopping it.
+  holder_.machine.Crash();
   EXPECT_TRUE(scenario_.Attempt(user.Recover(site_, listed)).ok());
   EXPECT_GE(scenario_.ReadAll(site_), last_);
 }

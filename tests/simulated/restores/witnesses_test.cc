@@ -1,9 +1,9 @@
 // etcd is restored from a backup, or rebuilt from too little. No log may open on less than the
 // disks know.
 
-#include <gtest/gtest-spi.h>
-
 #include "cluster/members/placement/landing_streams.h"
+#include "cluster/members/site/founders.h"
+#include "core/runtime/promise.h"
 #include "testkit/simulator/lost_etcd_fixture.h"
 
 namespace harbor::simulate {
@@ -409,6 +409,26 @@ TEST_F(Witnesses, ThatAreSilentForAWhileStillKeepAClusterFromBeingFounded) {
   EXPECT_TRUE(site_->etcd().records().empty());
 }
 
+TEST_F(Witnesses, CountADiskThatIsEmptiedWhileRecoverRunsAsMissing) {
+  Start(QuietSite({3, 2}, 7));
+  const Position last = scenario_->Write(3);
+  LoseEtcdAnd({});
+  scenario_->RunFor(3s);
+  const Nodes nodes = AllOf(*site_);
+  CutPower({nodes[0], nodes[1]});
+  Scope command;
+  const Future<> ended = harbor::Start(command, user_->Recover(*site_, ListedNodes(*site_)));
+  scenario_->RunFor(1s);
+  ASSERT_FALSE(ended.ready());
+  nodes[2]->machine.Crash();
+  nodes[2]->machine.drive().Wipe();
+  site_->Boot(*nodes[2]);
+  EXPECT_TRUE(scenario_->Attempt(ended.Get()).Is(Fault::kUnavailable));
+  site_->BootStopped();
+  ASSERT_TRUE(TryToRecover().ok());
+  EXPECT_GE(scenario_->ReadAll(*site_), last);
+}
+
 // Empties etcd and three of five nodes, and starts those. Yields whether they serve.
 bool ServesBesideVeterans(void (*stop)(sim::Machine&)) {
   Scenario scenario(QuietSite({1, 2}, 5));
@@ -455,28 +475,84 @@ TEST(Founders, WithAnEmptyPeerWaitForNodesThatStaySilent) {
   EXPECT_TRUE(site.etcd().records().empty());
 }
 
-TEST(OpenBug, AClusterIsFoundedBesideNodesThatRefuseConnections) {
-  const bool serves = ServesBesideVeterans([](sim::Machine& machine) { machine.Crash(); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(serves), "serves");
+TEST(Founders, WaitForNodesThatRefuseConnections) {
+  EXPECT_FALSE(ServesBesideVeterans([](sim::Machine& machine) { machine.Crash(); }));
 }
 
-TEST_F(Witnesses, StopAClusterThatWasFoundedWhileTheyWereOff) {
-  Start(QuietSite({1, 2}, 5));
-  scenario_->Write(3);
-  const Nodes nodes = AllOf(*site_);
-  for (Node* node : nodes) {
-    node->machine.Crash();
+// The first three of five nodes and etcd are emptied, and started while the other two are off.
+class Refounding : public Witnesses {
+ protected:
+  void SetUp() override {
+    Start(QuietSite({1, 2}, 5));
+    last_ = scenario_->Write(3);
+    nodes_ = AllOf(*site_);
+    for (Node* node : nodes_) {
+      node->machine.Crash();
+    }
+    site_->etcd().Wipe();
+    site_->ledger(kLog).AllowGoingBack();
   }
-  site_->etcd().Wipe();
-  site_->ledger(kLog).AllowGoingBack();
-  site_->ledger(kLog).Fork(Epoch{}, 0);
-  for (Node* node : std::span(nodes).first(3)) {
-    node->machine.drive().Wipe();
-    site_->Boot(*node);
+
+  void StartEmptied() {
+    for (Node* node : std::span(nodes_).first(3)) {
+      node->machine.drive().Wipe();
+      site_->Boot(*node);
+    }
   }
-  scenario_->Owner(*site_);
+
+  Nodes nodes_;
+  Position last_ = 0;
+};
+
+TEST_F(Refounding, LeavesTheDataToBeRecovered) {
+  StartEmptied();
+  scenario_->RunFor(1min);
+  ASSERT_FALSE(HasMadeLogs(site_->view()));
+  const ClusterId refounded = site_->view().settings.id;
   site_->BootStopped();
-  ExpectClosed("founded beside the data of an earlier one");
+  scenario_->RunFor(10s);
+  ASSERT_FALSE(HasMadeLogs(site_->view()));
+  ASSERT_TRUE(TryToRecover().ok());
+  EXPECT_NE(site_->view().settings.id, refounded);
+  EXPECT_GE(scenario_->ReadAll(*site_), last_);
+}
+
+TEST_F(Refounding, WithoutTheAbsentNodesLeavesTwoClustersBetweenWhichRecoverDoesNotChoose) {
+  site_->ledger(kLog).Fork(Epoch{}, 0);
+  nodes_[3]->unlisted = nodes_[4]->unlisted = true;
+  StartEmptied();
+  scenario_->Write();
+  site_->BootStopped();
+  scenario_->RunFor(10s);
+  const uint64_t version = site_->view().settings.version;
+  for (const bool force : {false, true}) {
+    const Result<> recovered = TryToRecover(force);
+    ASSERT_TRUE(recovered.Is(Fault::kRefused)) << force;
+    EXPECT_PRED_FORMAT2(testing::IsSubstring, "several clusters", recovered.error().what());
+    EXPECT_PRED_FORMAT2(testing::IsSubstring, nodes_[4]->name(), recovered.error().what());
+  }
+  EXPECT_EQ(site_->view().settings.version, version);
+}
+
+TEST(Founders, OfAStandbyWaitToo) {
+  for (const bool refuses : {false, true}) {
+    Plan plan = MakePlan(Topology::kPair, {1, 2});
+    plan.sites[1].nodes = 5;
+    Scenario scenario(plan);
+    Site& dr = scenario.dr();
+    scenario.AwaitWatermark(scenario.Write());
+    const Nodes nodes = AllOf(dr);
+    for (Node* node : nodes) {
+      refuses ? node->machine.Crash() : node->machine.LosePower();
+    }
+    dr.etcd().Wipe();
+    for (Node* node : std::span(nodes).first(3)) {
+      node->machine.drive().Wipe();
+      dr.Boot(*node);
+    }
+    scenario.RunFor(2min);
+    EXPECT_FALSE(HasMadeLogs(dr.view())) << refuses;
+  }
 }
 
 }  // namespace

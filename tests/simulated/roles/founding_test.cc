@@ -65,7 +65,7 @@ TEST_F(RebuiltPrimary, DoesNotTakeAnEmptiedNodesWordForItsCluster) {
   scenario_->AwaitWatermark(scenario_->Write(10), "dr");
   Site& dr = scenario_->dr();
   for (Node& node : dr.nodes()) {
-    node.machine.LosePower();
+    node.machine.Crash();
   }
   dr.etcd().Wipe();
   dr.nodes().front().machine.drive().Wipe();

@@ -1,0 +1,52 @@
+#pragma once
+
+// What a standby's log may once have confirmed, and lacks now, since its disks may have forgotten.
+// testkit/model/arrears.pml checks these rules.
+//
+// The log is not read while it may lack such an entry and its source answers. Only the source's
+// word or its entries end that. Silence suspends it, since a standby must serve when its source is
+// gone, but proves nothing.
+
+#include "core/runtime/signal.h"
+#include "log/format/directory_state.h"
+
+namespace harbor {
+
+class Arrears {
+ public:
+  // `stored` is as DirectoryState::owed.
+  explicit Arrears(Position stored = 0) : owed_(stored), is_named_(stored != kOwesUnknown) {}
+
+  // Whether a log that ends at `last` may lack something.
+  bool Remain(Position last) const { return last < owed_; }
+  bool PutOffReads(Position last) const { return Remain(last) && !IsExcused(last); }
+  bool is_named() const { return is_named_; }
+  Signal& doubted() { return doubted_; }
+  // Grows with each Doubt. An answer counts only if it was asked for after the last.
+  uint64_t doubts() const { return doubts_; }
+
+  // The log may have lost any number of entries.
+  void Doubt();
+  // Its source's log ends there, so it cannot have confirmed more.
+  void NoteSourceEnd(Position end);
+  // Its source says that it has confirmed at most so much. The first such word stands.
+  void NoteWord(Position most);
+  // Its source did not answer a question that was asked when the log ended at `last`.
+  void NoteSilence(Position last) { silent_at_ = last; }
+  // Its source will never ship what is owed.
+  void End() { owed_ = 0; }
+
+ private:
+  // An entry shows that the source is back. But with no figure, entries would never end the wait.
+  bool IsExcused(Position last) const {
+    return silent_at_ && (owed_ == kOwesUnknown || *silent_at_ == last);
+  }
+
+  Position owed_;
+  bool is_named_;
+  std::optional<Position> silent_at_;
+  uint64_t doubts_ = 0;
+  Signal doubted_;
+};
+
+}  // namespace harbor
