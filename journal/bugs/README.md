@@ -26,17 +26,14 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [Each promotion makes keys late by a message's delay (open)](promotions-make-keys-late.md)
 - [`recover` took another cluster's directory (open for files of 0.1.0)](recover-takes-another-clusters-directory.md)
 - [A command that is sent again counts twice (no fix exists)](resent-command-counts-twice.md)
-- [A source forgot its peer's watermark when its log moved (partly open)](source-forgets-a-watermark-when-its-log-moves.md)
 - [An upgrade from 0.3.0 can leave an outage unmeasured (open)](standby-from-0.3.0-has-no-lead.md)
 - [A wait in a later packet can confirm before its unawaited write (no fix exists)](wait-in-a-later-packet-misses-its-write.md)
 - [A receiver could stop its source's log (partly open)](a-receiver-stops-a-log.md)
-- [A founder went on beside a silent node (partly open)](founder-goes-on-beside-a-silent-node.md)
 - [Many reads of thousands of keys pass a small memory (open)](long-reads-pass-a-small-memory.md)
 - [An old peer stops a primary again for a loss that it accepted (open)](old-peer-stops-a-primary-for-an-accepted-loss.md)
 - [`recover` waits for a node that was off while the others restarted (open)](roll-call-is-not-renewed-below-full-width.md)
 - [A second reseed is refused after it has stopped the mirror (open)](second-reseed-is-refused-too-late.md)
 - [A rebuild misses that a holder has changed its domain (open)](rebuild-misses-a-change-of-domain.md)
-- [After a restore of etcd, a former owner could move its rival's pointer](former-owner-moves-its-twins-pointer.md)
 
 ## 1. Role changes committed on stale checks
 
@@ -754,3 +751,12 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [A stopping node stranded a log](stopping-node-strands-a-log.md)
 - [A node whose calls all failed, to etcd too, was never marked down](node-that-cannot-call-etcd-either-stays-up.md)
 - [Two paused nodes stalled the reads of other nodes' logs](two-paused-nodes-stall-other-reads.md)
+
+## Fixed since 0.4.1
+
+- [A source forgot its peer's watermark when its log moved](source-forgets-a-watermark-when-its-log-moves.md)
+- [`status` advised emptying a log that DR held whole](status-advises-emptying-a-log-that-dr-holds.md)
+- [A deposed primary overstated what was lost](deposed-primary-overstates-its-loss.md)
+- [`recover` kept an empty cluster in place of the only copy](recover-chooses-between-two-clusters.md)
+- [`recover` missed a disk that was emptied while it ran](recover-misses-a-disk-emptied-meanwhile.md)
+- [A slow link delayed the witness of a primary that was put back](slow-link-delays-a-late-witness.md)
