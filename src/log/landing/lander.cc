@@ -231,6 +231,7 @@ Task<> Lander::CommitBatches() {
       waiting_bytes_ -= piece.chunk.bytes.size() + sizeof(Waiting);
       hold_.Add(std::move(piece), record);
     }
+    HARBOR_CHECK(waiting_.empty() == (waiting_bytes_ == 0));
     held_more_.Notify();
   }
 }
@@ -326,6 +327,8 @@ Task<> Lander::KeepTrimmed() {
     }
     catalog.ExpectTrimThrough(writer->end().position);
     if (state().segments.empty() || state().segments.front().last > through) continue;
+    HARBOR_CHECK(through <= writer->end().position);
+    HARBOR_CHECK(through < hold_.OldestRecord().value_or(UINT64_MAX));
     // A stream has no state, so any position is a checkpoint.
     const Edit edit{.checkpoint = Checkpoint{through, {through}},
                     .trim = Edit::Trim{state().settings.version, 1, through}};
