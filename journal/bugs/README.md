@@ -331,6 +331,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [`nodes evict` gave up a stripe's last blocks without a word](evicting-paused-nodes-loses-data-for-good.md)
 - [A node that was exiting used freed memory](exiting-node-uses-freed-memory.md)
 - [Hashes that expired on full disks left them full for good](expiring-hashes-use-up-the-room-for-merges.md)
+- [A slow probe held the room that merges needed](probe-holds-the-room-for-merges.md)
 - [A few nodes that booted with wrong clocks moved the whole site's time](few-booted-nodes-drag-the-time.md)
 - [A filtered peer stores names of other keys](filtered-peer-stores-names-of-other-keys.md)
 - [A filtered relay seeds a full standby](filtered-relay-seeds-a-full-standby.md)
