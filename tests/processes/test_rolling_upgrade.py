@@ -138,7 +138,7 @@ def test_a_pair_rolls_forward_back_and_forward_under_load(start_pair, init_site,
     assert "already at level 4" in finalize(pair, "dr").stdout
 
     # This release goes on with the earlier one's backup.
-    harbor("backup", "run", "--to", backup, "-c", pair.config("dr"))
+    harbor("backup", "run", "--to", backup, "--no-drill", "-c", pair.config("dr"))
     new = init_site("new", "--role", "standby", "--code", "3x", "--nodes", 3, "--logs", 4)
     new.start_all().run("backup", "restore", "--from", backup)
     for record in tmp_path.glob("*.rec"):
