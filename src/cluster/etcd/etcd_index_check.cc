@@ -60,7 +60,8 @@ Task<> EtcdIndexCheck::MarkDamaged(std::vector<Record>& stored, Revision at) {
   }
   const std::set<KeyAt> damaged = co_await FindFalse(std::move(claims), at);
   for (Record& record : stored) {
-    if (record.revision > at || damaged.contains({record.key, record.revision})) {
+    if (record.revision > at || damaged.contains({record.key, record.revision}) ||
+        ContradictsMemory(record)) {
       record.check = MetaStore::Check::kFailed;
       marked_.emplace(record.key, record.revision);
     } else {
@@ -104,11 +105,30 @@ Task<etcd_json::ChangeCounts> EtcdIndexCheck::CountChanges(const std::vector<Key
   for (const KeyAt& one : expected) {
     if (one.second != 0 && !marked_.contains(one) && !count(one)) unknown.push_back(one);
   }
-  const std::set<KeyAt> damaged = co_await FindFalse(unknown, kPresent);
+  std::set<KeyAt> damaged = co_await FindFalse(unknown, kPresent);
+  damaged.merge(co_await FindContradicted(unknown));
   if (!damaged.empty()) throw Error(Fault::kUnreachable, DescribeDamage(damaged.begin()->first));
   std::ranges::for_each(unknown, count);
   std::ranges::sort(counts);
   co_return counts;
+}
+
+bool EtcdIndexCheck::ContradictsMemory(const Record& record) const {
+  const auto known = sound_.find(record.key);
+  return record.revision <= oldest_kept_ && known != sound_.end() &&
+         known->second.first == record.revision && known->second.second != Crc32c(record.value);
+}
+
+Task<std::set<KeyAt>> EtcdIndexCheck::FindContradicted(std::vector<KeyAt> claims) {
+  std::set<KeyAt> damaged;
+  for (const auto& [key, revision] : claims) {
+    if (revision > oldest_kept_ || !sound_.contains(key)) continue;
+    const MetaStore::Outcome read = co_await Send(member_, {.get = {key}}, {});
+    if (read.got.at(0).revision != revision || !ContradictsMemory(read.got.at(0))) continue;
+    damaged.emplace(key, revision);
+    heads_.erase(key);
+  }
+  co_return damaged;
 }
 
 void EtcdIndexCheck::NoteWritten(const MetaStore::Transaction& transaction, Revision revision) {

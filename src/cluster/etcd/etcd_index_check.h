@@ -15,7 +15,8 @@ namespace harbor {
 // Damage to a revision leaves the key's count of changes alone. So a condition whose count is known
 // needs no look at the index: etcd compares the count too.
 //
-// Damage passes only if both the true and the false revision have been compacted.
+// The index cannot tell two compacted revisions apart. But a false one misleads only a client that
+// once had another value at that revision, and such a client sees that the values differ.
 class EtcdIndexCheck {
  public:
   using Revision = MetaStore::Revision;
@@ -34,6 +35,8 @@ class EtcdIndexCheck {
   std::optional<int64_t> ChangesThrough(const KeyAt& record) const;
   // Of the conditions that may hold. Throws as Commit does.
   Task<etcd_json::ChangeCounts> CountChanges(const std::vector<KeyAt>& expected);
+  bool ContradictsMemory(const MetaStore::Record& record) const;
+  Task<std::set<KeyAt>> FindContradicted(std::vector<KeyAt> claims);
   void NoteWritten(const MetaStore::Transaction& transaction, Revision revision);
   Task<std::set<KeyAt>> FindFalse(std::vector<KeyAt> claims, Revision at);
   Task<std::set<KeyAt>> AskIndex(std::span<const KeyAt> claims, Revision at);

@@ -91,6 +91,17 @@ TEST_F(LoneMember, AWriterThatMadeTheChangeBeforeDoesNotWinByDamage) {
   EXPECT_EQ(Commit({}).revision, last_);
 }
 
+TEST_F(LoneMember, NorOnceBothRevisionsAreCompacted) {
+  Compact(last_);
+  Falsify(first_);
+  InsistOn(loop_, [&] { return first_writer_.Commit({}); });
+  for (int tries = 0; tries < 2; ++tries) {
+    EXPECT_FALSE(loop_.Run(Try(first_writer_.Commit({{{kKey, first_}}, {{kKey, "rival"}}}))).ok());
+  }
+  EXPECT_EQ(Commit({}).revision, last_);
+  EXPECT_EQ(loop_.Run(first_writer_.Commit({.get = {kKey}})).got.at(0).check, Check::kFailed);
+}
+
 TEST_F(LoneMember, AWriteOverOnesOwnNeedsNoRead) {
   const auto reads = CallCounts()["etcd.read"].calls;
   EXPECT_TRUE(Commit({{{kKey, second_}}, {{kKey, "third"}}, {kKey}}).applied);

@@ -166,6 +166,8 @@ std::string HeadsRequest(const std::vector<std::pair<std::string, MetaStore::Rev
     const json range = {{"key", ToBase64(key)},
                         {"revision", std::to_string(at)},
                         {"keys_only", true},
+                        // Or etcd 3.7 answers from its index, and not from the record.
+                        {"sort_target", "VALUE"},
                         {"serializable", true}};
     gets.push_back({{"request_range", range}});
   }
