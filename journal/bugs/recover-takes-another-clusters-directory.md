@@ -11,6 +11,9 @@
 **Open** 0.1.0 counted serials from 1 in every cluster. So its file can replace one of the same name, and pass its checksums.
 An extent of a log records no checksum outside its copies. Comparing them at each read would double the reads of such data, and stop them with m nodes off. Comparing them once misses a file that is copied in later. Neither was built.
 
+A later reading found a way for tables, which is not built either. The directory has the writer's checksum of each copy, and a rebuilt copy gets a random name. So repair could rebuild every copy with a low serial once, and until then a reader could have each such copy checked whole before its first use.
+With k above 1, a stripe's own checksum already shows a foreign block among the log's own. That leaves the entries of a `3x` site that comes straight from 0.1.0.
+
 **Test** `StrayFiles.GiveRecoverNoDirectory`. `OpenBug.AnotherClustersFileOfTheFirstReleaseIsRead` is expected to fail.
 
 **Cost** None.

@@ -1,4 +1,4 @@
-# A second reseed is refused after it has stopped the mirror (open)
+# A second reseed is refused after it has stopped the mirror
 
 **Found by** a model running seeds: 1003894 on 31852918.
 
@@ -6,6 +6,6 @@
 
 **Cause** The command checks the old copy, deposes the site, and checks again. A seed that ends between the first two steps fails only the second check, and no refusal undoes the change of role.
 
-**Attempt** None. It was found too late for a change to roles to be attacked.
+**Fix** It needed level 2, which had no note of the reign that the old copy was exported against. [No log opens there now](../floor.md).
 
-**Test** `OpenBug.ASecondReseedBeforeFinalizingIsRefusedAfterItHasStoppedTheMirror`.
+**Test** `SecondReseed.IsNotRefusedTooLateOnASiteThatCameFromBelowTheFloor`, which was an expected failure.

@@ -17,6 +17,7 @@
 #include "mirror/link/detours.h"
 #include "node/branches/branch_remains.h"
 #include "node/branches/branch_shedding.h"
+#include "node/health/damage_marks.h"
 #include "node/health/health_watch.h"
 #include "node/joining/etcd_witness.h"
 #include "node/joining/membership.h"
@@ -26,6 +27,7 @@
 #include "node/requests/primary_search.h"
 #include "node/time/clock_keeper.h"
 #include "node/time/completeness.h"
+#include "storage/repair/verdict_hook.h"
 
 namespace harbor {
 namespace {
@@ -64,6 +66,7 @@ class RunningCore final : public Core {
     co_await membership_->Load();
     co_await roster_.Load();
     co_await witness_.Load();
+    co_await damage_marks_.Load();
     server_.Handle<GetEtcdMemory>([this](GetEtcdMemory) { return Ready(witness_.Recall()); });
     const auto recall = [this] { return witness_.Recall(); };
     ServeCensusAnswers(server_, *store_, recall);
@@ -92,7 +95,8 @@ class RunningCore final : public Core {
       return Ready(Empty{});
     });
     server_.Handle<Witness>([this](Witness request) { return detector_.Testify(request); });
-    repairer_ = Repairer::Create(cluster_, server_, *store_, lag, options_.repair);
+    repairer_ = CreateRepairer(cluster_, server_, *store_, lag, options_.repair,
+                               std::bind_front(&DamageMarks::NoteVerdict, &damage_marks_));
     host_.emplace(cluster_, surroundings_.engines, *repairer_, *store_, options_);
     host_->share().census = &*census_;
     host_->share().newcomers = &newcomers_;
@@ -187,7 +191,8 @@ class RunningCore final : public Core {
   Task<> HostLogs() {
     std::ignore = co_await Try(cluster_.etcd_runs().Refresh());
     co_await FirstOf(host_->Run(), EraseEndedBranches(cluster_, *store_),
-                     ShedBranches(cluster_, *store_), cluster_.etcd_runs().Follow());
+                     ShedBranches(cluster_, *store_), damage_marks_.KeepTellingOwners(),
+                     cluster_.etcd_runs().Follow());
   }
 
   Task<> HandOverEverything() {
@@ -219,6 +224,7 @@ class RunningCore final : public Core {
   std::optional<Membership> membership_;
   std::optional<ClockKeeper> clock_keeper_;
   std::optional<HealthWatch> health_;
+  DamageMarks damage_marks_{cluster_, surroundings_.disk};
   std::unique_ptr<Repairer> repairer_;
   std::optional<LogHost> host_;
   std::optional<PrimarySearch> primary_search_;

@@ -54,7 +54,7 @@ void Faults::LoseAll(Site& site, const std::vector<Node*>& nodes) {
   }
 }
 
-// The machine is carried to another rack with its disk, for good.
+// The machine is carried with its disk to a rack of its own, for good. Any other would refuse it.
 void Faults::ChangeDomain(Site& site, Node& node) {
   // `recover` is given the domains from before the faults.
   if (!MayAddMachines()) return;
@@ -62,7 +62,7 @@ void Faults::ChangeDomain(Site& site, Node& node) {
   if (!site.MachineOf(node).empty()) return;
   const std::string from = site.DomainOf(node);
   const bool had_moved = std::exchange(node.moved, true);
-  site.SetDomain(node, site.DomainOf(rng_.Pick(site.nodes())));
+  site.SetDomain(node, fmt::format("new-rack-of-{}", node.name()));
   if (site.HoldsAStripe() && BearsLosses(site)) {
     spdlog::info("{} moves to {}", node.name(), site.DomainOf(node));
     LosePower(site, node);

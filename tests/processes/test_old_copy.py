@@ -3,6 +3,7 @@
 import os
 
 from harness import wait_until
+from make_release_archive import etcd_of
 
 
 def test_the_old_copy_can_be_exported_until_the_seed_is_whole(start_pair, tmp_path):
@@ -20,7 +21,7 @@ def test_the_old_copy_can_be_exported_until_the_seed_is_whole(start_pair, tmp_pa
     pair.assert_holds("dr", {"payment": b"confirmed-before-the-reseed"})
 
 
-def export_a_filtered_old_copy(init_site, tmp_path):
+def test_the_export_of_an_old_copy_names_its_filter_or_says_that_it_is_unknown(init_site, tmp_path):
     east, audit = (
         init_site(name, "--role", role, "--code", "3x", "--nodes", 3, "--logs", 1).start_all()
         for name, role in (("east", "primary"), ("audit", "standby")))
@@ -29,8 +30,7 @@ def export_a_filtered_old_copy(init_site, tmp_path):
     east.wait_mirrored("audit")
     east.run("peer", "set", "audit", "--rate", "10kB/s")
     audit.run("rejoin", "--from", "east", "--export", tmp_path / "lost", "--reseed")
-    return audit.run("export", "--before-reseed", "--rdb", tmp_path / "old.rdb").stdout
-
-
-def test_the_export_of_a_filtered_old_copy_names_the_filter(init_site, tmp_path):
-    assert "filtered copy" in export_a_filtered_old_copy(init_site, tmp_path)
+    export = "export", "--before-reseed", "--rdb"
+    assert "filtered copy" in audit.run(*export, tmp_path / "old.rdb").stdout
+    etcd_of(audit).delete("harbor/old_copy/filter")
+    assert "filter is unknown" in audit.run(*export, tmp_path / "again.rdb").stdout

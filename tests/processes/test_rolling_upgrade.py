@@ -147,7 +147,8 @@ def test_a_pair_rolls_forward_back_and_forward_under_load(start_pair, init_site,
     pair.stop("dr-0")
     for verb in (["node", "dr-0"], ["checkpoint"]):
         refusal = PREVIOUS(*verb, "-c", pair.config("dr"), expect=1).stderr
-        assert "install a later release" in refusal
+        # It may meet a field of the new level before it sees the level.
+        assert "install a later release" in refusal or "this build does not know" in refusal
 
 
 def test_status_says_why_a_peer_at_a_lower_level_gets_nothing(start_pair):

@@ -21,7 +21,8 @@ bool HasReachedGoal(const LogDescription& log) {
 }
 
 std::string NotCaughtUp() {
-  return "it has not caught up since it was added, resumed or given a new primary, or lost entries";
+  return "it has not caught up since it was added, resumed or given a new primary, or lost "
+         "entries, or its primary is below level 3";
 }
 
 // As after a restore from a backup. No other cluster can then have confirmed anything.

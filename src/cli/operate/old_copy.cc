@@ -19,8 +19,8 @@ Task<> MakeOldCopy(Site& site, Reign source) {
   const Branch branch = co_await MakeBranch(site, std::move(order));
   const auto filtered = std::ranges::find_if(
       logs, [](const LogDescription& log) { return !log.origin.filter.prefixes.empty(); });
-  if (filtered == logs.end()) co_return;
-  const FilterNote note = {{branch.number, filtered->origin.filter}};
+  const FilterNote note = {
+      {branch.number, filtered == logs.end() ? Filter{} : filtered->origin.filter}};
   co_await site.meta().Commit({.put = {{kFilterKey, PackMeta(note)}}});
 }
 
@@ -84,10 +84,11 @@ Task<std::optional<std::string>> KeepOldCopy(Site& site, Reign source) {
   co_return made.error().what();
 }
 
-Task<Filter> FilterOfOldCopy(Site& site, uint32_t branch) {
+Task<std::optional<Filter>> FilterOfOldCopy(Site& site, uint32_t branch) {
   const auto read = co_await site.meta().Commit({.get = {kFilterKey}});
-  if (read.got[0].value.empty()) co_return {};
-  co_return UnpackMeta<FilterNote>(read.got[0].value)[branch];
+  if (read.got[0].value.empty()) co_return std::nullopt;
+  const auto note = UnpackMeta<FilterNote>(read.got[0].value);
+  co_return note.contains(branch) ? std::optional(note.at(branch)) : std::nullopt;
 }
 
 }  // namespace harbor

@@ -23,7 +23,7 @@ Task<OldCopyPlan> PlanOldCopy(Site& site, std::vector<LogDescription> logs,
 // For a cluster whose logs have stopped, and are each whole or empty. Yields why it keeps no such
 // copy. A reseed is the cure for damage and for full disks, so neither is an error.
 Task<std::optional<std::string>> KeepOldCopy(Site& site, Reign source);
-// Of the branch with that number. It is noted from kSafeguards on, and lost with etcd.
-Task<Filter> FilterOfOldCopy(Site& site, uint32_t branch);
+// Of the branch with that number. Nothing if no note of it was made, or etcd has lost that.
+Task<std::optional<Filter>> FilterOfOldCopy(Site& site, uint32_t branch);
 
 }  // namespace harbor

@@ -92,7 +92,11 @@ class ExportVerb : public Verb {
     if (old == nullptr || old->stage != Branch::Stage::kFilling) {
       Fail(Fault::kNotFound, "{} has no copy from before a reseed", site.name());
     }
-    held = co_await FilterOfOldCopy(site, old->number);
+    const std::optional<Filter> noted = co_await FilterOfOldCopy(site, old->number);
+    held = noted.value_or(Filter{});
+    if (!noted) {
+      fmt::print("The old copy's filter is unknown. If its source had one, keys are left out.\n");
+    }
     Progress progress("export");
     co_await WriteLogs(site, *old, file, progress);
     for (const LogStatus& log : co_await LogsOfBranch(site, *old)) {

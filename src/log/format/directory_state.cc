@@ -235,7 +235,7 @@ void DirectoryState::Recount() {
 
 void DirectoryState::NoteDropped(Position first, Position last) {
   constexpr size_t kMostRemembered = 8;
-  if (first > last || settings.level < FormatLevel::kSafeguards) return;
+  if (first > last) return;
   if (!dropped) dropped.emplace();
   if (dropped->size() == kMostRemembered) dropped->pop_front();
   dropped->emplace_back(first, last);

@@ -208,6 +208,9 @@ Task<size_t> Sink::CountHarmless(RunPtr run) {
 Task<Committer::Part> Sink::Admit(Batch batch, uint64_t number) {
   CheckTakesEntries(batch.reign, committer_.end().position);
   RequireLevel(open_log_.state().settings, batch.level);
+  if (const Added<CatchUpGoal> goal = GoalUnderOldSource(open_log_, batch)) {
+    co_await open_log_.directory->Commit({.catch_up = goal}).Get();
+  }
   // Even for a repeat, since its receipt lets that source land entries without this sink.
   if (const ClusterId sole = open_log_.state().sole_source;
       sole != ClusterId{} && sole != batch.route.from) {

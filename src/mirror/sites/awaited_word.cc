@@ -12,8 +12,7 @@ namespace {
 constexpr Duration kRetryInterval = 2s;
 
 bool MayStore(const Settings& settings, const AwaitedPeers& heard) {
-  return settings.level >= FormatLevel::kSafeguards && !Reigns(settings) &&
-         IsNewsTo(settings, heard);
+  return !Reigns(settings) && IsNewsTo(settings, heard);
 }
 
 // A receiver's promotion deposes nobody, so it does not change who is awaited either.
@@ -25,9 +24,6 @@ bool Counts(Cluster& cluster, const Word& heard) {
 
 Task<Word> Hear(Cluster& cluster, Word heard) {
   if (!Counts(cluster, heard)) co_return WordToSend(cluster);
-  if (cluster.settings().level < FormatLevel::kSafeguards) {
-    KeepLater(cluster.unstored_word(), heard);
-  }
   co_await ChangeOwnSettingsIfNeeded(cluster,
                                      [heard](Settings& settings) { StoreIfNews(settings, heard); });
   co_return WordToSend(cluster);
@@ -98,33 +94,11 @@ Task<> KeepAskingSilentSource(OpenLog& open_log) {
   }
 }
 
-// A word that is not stored must be with the nodes that `promote` asks, and outlast any restart
-// but that of them all.
-Task<> KeepSharingUnstoredWord(Cluster& cluster) {
-  while (true) {
-    co_await Sleep(kRetryInterval);
-    const Settings& own = cluster.settings();
-    if (own.awaited || own.followed.empty() || !own.TakesEntries()) continue;
-    Gather<Word> answers;
-    for (const NodeId node : FirstLiveNodes(cluster.view(), SpreadWord::kNodesAsked)) {
-      answers.Add(
-          0, cluster.Call(node, SwapWord{WordToSend(cluster)}, {.timeout = SwapWord::kPatience}));
-    }
-    while (auto answer = co_await answers.Next()) {
-      if (answer->result.ok()) std::ignore = co_await Try(Hear(cluster, *answer->result));
-    }
-  }
-}
-
 Word LatestWord(const Cluster& cluster) {
   const Settings& own = cluster.settings();
   if (own.awaited) return own.awaited;
-  if (Reigns(own)) return UnstoredWordOf(own);
-  // The next primary may run a release that gives no word.
-  const Word& heard = cluster.unstored_word();
-  const bool stands =
-      heard && IsNewsTo(own, *heard) && !own.followed.Supersedes(heard->ruled.reign);
-  return stands ? heard : Word{};
+  // A primary stores none until it has a peer, and has changed its settings.
+  return Reigns(own) ? UnstoredWordOf(own) : Word{};
 }
 
 }  // namespace
@@ -156,8 +130,7 @@ void ServeWords(RpcServer& server, Cluster& cluster) {
 }
 
 Task<> KeepSpreadingWord(OpenLog& open_log) {
-  return FirstOf(KeepTellingPeers(open_log), KeepAskingSilentSource(open_log),
-                 KeepSharingUnstoredWord(open_log.context.cluster));
+  return FirstOf(KeepTellingPeers(open_log), KeepAskingSilentSource(open_log));
 }
 
 }  // namespace harbor

@@ -37,6 +37,16 @@ Added<CatchUpGoal> GoalToMeet(const OpenLog& open_log) {
   return CatchUpGoal{{own.followed}, {UINT64_MAX}};
 }
 
+Added<CatchUpGoal> GoalUnderOldSource(const OpenLog& open_log, const Batch& batch) {
+  if (batch.level >= std::min(open_log.state().settings.level, FormatLevel::kSafeguards)) return {};
+  const Added<CatchUpGoal>& stored = open_log.state().catch_up;
+  const Ruling always{batch.reign};
+  if (stored && stored->since.IsAfter(always)) return {};
+  const CatchUpGoal goal{always, {UINT64_MAX}};
+  const bool is_stored = stored && stored->since == always && stored->end.position == UINT64_MAX;
+  return is_stored ? Added<CatchUpGoal>{} : Added<CatchUpGoal>{goal};
+}
+
 bool NeedsGoal(const OpenLog& open_log, const Added<CatchUpGoal>& goal, bool wants_any) {
   const DirectoryState& state = open_log.state();
   const Settings& own = state.settings;

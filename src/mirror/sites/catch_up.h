@@ -22,6 +22,10 @@ bool IsRefilling(const OpenLog& open_log);
 // lacks. If another standby may have that, its goal is out of reach.
 Added<CatchUpGoal> GoalToMeet(const OpenLog& open_log);
 
+// A source below level 3 does not record who has caught up, so its sink cannot know what it lacks.
+// Yields a goal that is out of reach until that source is upgraded, if the sink must store one.
+Added<CatchUpGoal> GoalUnderOldSource(const OpenLog& open_log, const Batch& batch);
+
 // Whether a sink must store the goal of a probe before it answers. One that `wants_any` takes
 // another of the same ruling.
 bool NeedsGoal(const OpenLog& open_log, const Added<CatchUpGoal>& goal, bool wants_any);

@@ -7,6 +7,7 @@
 #include "cluster/members/records/first_settings.h"
 #include "cluster/members/records/levels.h"
 #include "core/runtime/backoff.h"
+#include "node/joining/domain_change.h"
 #include "node/joining/earlier_cluster.h"
 
 namespace harbor {
@@ -319,11 +320,14 @@ Task<Member> Membership::Register(const View& view, bool disk_is_new) {
 // same transaction raises a cluster to the floor, so a node that is refused changes nothing.
 Task<> Membership::CommitRecord(const View& view, const Member& record) {
   const std::string key = MemberKey(self_.name);
+  const auto of_domain =
+      co_await CheckChangeOfDomain(cluster_.meta(), store_, view, roster_.Latest(), self_);
   Settings settings = view.settings;
   for (MetaStore::Revision checked = view.RevisionOf(SettingsKey());;) {
     MetaStore::Transaction join{.expect = {{key, view.RevisionOf(key)}, {SettingsKey(), checked}},
                                 .put = {{key, PackMeta(record)}, {std::string(kJoinKey), ""}},
                                 .get = {SettingsKey()}};
+    join.expect.insert(join.expect.end(), of_domain.begin(), of_domain.end());
     const bool raises = settings.level < FloorOf(self_.ceiling);
     if (raises) {
       RaiseToFloor(self_.ceiling, settings);

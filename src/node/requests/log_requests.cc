@@ -16,6 +16,7 @@
 #include "mirror/sites/peer_addresses.h"
 #include "mirror/sites/reign_ages.h"
 #include "mirror/wire/admission.h"
+#include "node/health/damage_marks.h"
 #include "node/requests/backup_requests.h"
 #include "node/requests/guarded_writes.h"
 #include "node/requests/key_changes.h"
@@ -203,6 +204,22 @@ Task<ScrubReport> OnScrub(LogHost& host, ScrubLog request) {
                                                    : scrub(host.Get(request.log).open_log));
 }
 
+Task<bool> CheckMarked(LogStore& log, CheckMarkedExtent request) {
+  const std::optional<Extent> extent = log.state().extents.Find(request.extent);
+  if (!extent) co_return false;
+  if (std::ranges::count(extent->holders, request.node, &Holder::node) == 0) co_return false;
+  co_await log.repair->Check(*extent);
+  co_return true;
+}
+
+Task<bool> OnCheckMarked(LogHost& host, CheckMarkedExtent request) {
+  const LogId id = request.extent.log;
+  co_await host.WaitIfOpening(id);
+  const auto check = [&](auto& log) { return Start(log.scope, CheckMarked(log, request)).Get(); };
+  co_return co_await (IsLandingStream(id) ? check(host.GetLander(id))
+                                          : check(host.Get(id).open_log));
+}
+
 // The last position of the lost extent that had this one, if it is in one.
 std::optional<Position> EndOfLoss(const OpenLog& open_log, Position position) {
   for (const Segment& segment : open_log.state().segments) {
@@ -369,6 +386,8 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   server.Handle<VoidGrants>([&host](VoidGrants request) { return OnVoidGrants(host, request); });
   server.Handle<Remind>([&host](Remind request) { return OnRemind(host, request); });
   server.Handle<ScrubLog>([&host](ScrubLog request) { return OnScrub(host, request); });
+  server.Handle<CheckMarkedExtent>(
+      [&host](CheckMarkedExtent request) { return OnCheckMarked(host, request); });
   server.Handle<CheckpointLog>(
       [&host](CheckpointLog request) { return OnCheckpoint(host, request); });
   HandleInLog(server, host, ReadEntries);

@@ -18,6 +18,15 @@ DamageNotes::DamageNotes(Catalog& catalog, Ledger& ledger, Scrubber& scrubber)
   scope_.Spawn(Run());
 }
 
+void DamageNotes::ShowToHolder(const CopyId& extent, const Holder& holder) {
+  if (auto sealed = catalog_.sealed().Find(extent)) scope_.Spawn(Check(std::move(*sealed), holder));
+}
+
+Task<> DamageNotes::Check(Extent extent, Holder holder) {
+  Scrubber::Findings findings;
+  co_await scrubber_.Check(std::move(extent), {holder}, findings);
+}
+
 Task<> DamageNotes::Run() {
   co_await Sleep(0s);  // The catalog's owner may still be under construction.
   for (const CopyId& id : catalog_.noted_damage()) {

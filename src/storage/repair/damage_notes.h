@@ -11,7 +11,11 @@ class DamageNotes {
  public:
   DamageNotes(Catalog& catalog, Ledger& ledger, Scrubber& scrubber);
 
+  // Has the holder of a copy that a read found damaged check it, and so mark it.
+  void ShowToHolder(const CopyId& extent, const Holder& holder);
+
  private:
+  Task<> Check(Extent extent, Holder holder);
   Task<> Run();
   Task<> CheckInherited();
   std::vector<CopyId> ToNote() const;

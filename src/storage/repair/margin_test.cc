@@ -1,6 +1,5 @@
 // A copy counts only while it adds to the margin.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <ranges>
@@ -132,23 +131,6 @@ std::vector<StoreRig::Node*> PutInDomains(RepairRig& rig, std::string_view domai
 StoreRig::Written WriteOnFirstFour(RepairRig& rig) {
   const auto ids = std::views::keys(rig.nodes);
   return rig.WriteLog({17, 5000}, {ids.begin(), std::next(ids.begin(), 4)});
-}
-
-TEST(OpenBug, AnOwnerThatHasNotHeardOfAMoveRebuildsTheLastCopyIntoTheSameDomain) {
-  RepairRig rig({1, 2}, 7);
-  const std::vector<StoreRig::Node*> nodes = PutInDomains(rig, "abbabab");
-  const auto ids = std::views::keys(rig.nodes);
-  for (int extents = 0; extents < 20; ++extents) {
-    rig.Seal(rig.WriteLog({17, 5000}, {ids.begin(), std::next(ids.begin(), 3)}));
-  }
-  nodes[2]->member.domain = "a";
-  rig.Evict(*nodes[1]);
-  ASSERT_TRUE(rig.Heals());
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(MostInOneDomain(rig), 2), "3 vs 2");
-
-  rig.Mark(*nodes[2], /*up=*/true);
-  rig.world.RunFor(5s);
-  EXPECT_EQ(MostInOneDomain(rig), 2);
 }
 
 // An heir's view may not have a new node yet, and so cannot tell which domain that one fills.

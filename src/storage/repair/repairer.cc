@@ -36,7 +36,10 @@ class OneLog final : public LogRepair {
   Signal& endangered() override { return ledger_.endangered(); }
 
   void ReportDamage(const CopyId& extent, const Holder& holder) override {
-    if (ledger_.NoteDamage(extent, holder, Ledger::Harm::kCorrupt)) surveyor_.Doubt(holder.node);
+    const size_t known = ledger_.DamagedCopies(extent);
+    if (!ledger_.NoteDamage(extent, holder, Ledger::Harm::kCorrupt)) return;
+    surveyor_.Doubt(holder.node);
+    if (ledger_.DamagedCopies(extent) > known) damage_notes_.ShowToHolder(extent, holder);
   }
 
   void Release(std::vector<Holder> holders) override {
@@ -78,13 +81,13 @@ class OneLog final : public LogRepair {
 class NodeRepairer final : public Repairer {
  public:
   NodeRepairer(Cluster& cluster, RpcServer& server, BlockStore& store,
-               std::function<Duration()> lag, const RepairOptions& options)
+               std::function<Duration()> lag, const RepairOptions& options, VerdictHook on_verdict)
       : cluster_(cluster),
         store_(store),
         options_(options),
         gauge_(store, std::move(lag)),
         pacer_(cluster, gauge_, options),
-        worker_(cluster, server, store, gauge_) {}
+        worker_(cluster, server, store, gauge_, std::move(on_verdict)) {}
 
   std::unique_ptr<LogRepair> Adopt(Catalog& catalog) override {
     return std::make_unique<OneLog>(cluster_, catalog, gauge_, pacer_, listings_, options_);
@@ -108,7 +111,14 @@ class NodeRepairer final : public Repairer {
 
 std::unique_ptr<Repairer> Repairer::Create(Cluster& cluster, RpcServer& server, BlockStore& store,
                                            std::function<Duration()> lag, RepairOptions options) {
-  return std::make_unique<NodeRepairer>(cluster, server, store, std::move(lag), options);
+  return CreateRepairer(cluster, server, store, std::move(lag), options, {});
+}
+
+std::unique_ptr<Repairer> CreateRepairer(Cluster& cluster, RpcServer& server, BlockStore& store,
+                                         std::function<Duration()> lag, RepairOptions options,
+                                         VerdictHook on_verdict) {
+  return std::make_unique<NodeRepairer>(cluster, server, store, std::move(lag), options,
+                                        std::move(on_verdict));
 }
 
 }  // namespace harbor

@@ -41,10 +41,11 @@ void CheckIndices(const RebuildCopies& request) {
 }  // namespace
 
 RepairWorker::RepairWorker(Cluster& cluster, RpcServer& server, BlockStore& store,
-                           const LoadGauge& gauge)
+                           const LoadGauge& gauge, VerdictHook on_verdict)
     : cluster_(cluster),
       store_(store),
       gauge_(gauge),
+      on_verdict_(std::move(on_verdict)),
       intake_(cluster, [&gauge] { return gauge.busy(); }),
       outflow_([&gauge] { return gauge.busy(); }) {
   server.Handle<RebuildCopies>([this](auto request) { return Rebuild(std::move(request)); });
@@ -146,11 +147,12 @@ Task<bool> RepairWorker::Check(CheckCopy request) {
   Result<> checked =
       co_await Try(extent.layout == Layout::kBlocks ? CheckBlocks(extent, request.index)
                                                     : CheckTable(extent, request.index));
-  if (checked.Is(Fault::kCorrupt) || checked.Is(Fault::kNotFound) || checked.Is(Fault::kIo)) {
-    co_return false;
-  }
-  *checked;
-  co_return true;
+  const bool is_intact =
+      !checked.Is(Fault::kCorrupt) && !checked.Is(Fault::kNotFound) && !checked.Is(Fault::kIo);
+  if (is_intact) *checked;
+  // A copy that is missing needs no mark, since every heir lists them.
+  if (on_verdict_ && !checked.Is(Fault::kNotFound)) co_await on_verdict_(extent.id, is_intact);
+  co_return is_intact;
 }
 
 Task<> RepairWorker::CheckTable(const Extent& extent, size_t index) {

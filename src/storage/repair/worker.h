@@ -4,6 +4,7 @@
 #include "storage/blocks/block_store.h"
 #include "storage/repair/load_gauge.h"
 #include "storage/repair/messages.h"
+#include "storage/repair/verdict_hook.h"
 #include "storage/stream/extent_reader.h"
 
 namespace harbor {
@@ -11,7 +12,8 @@ namespace harbor {
 // Serves storage/repair/messages.h.
 class RepairWorker {
  public:
-  RepairWorker(Cluster& cluster, RpcServer& server, BlockStore& store, const LoadGauge& gauge);
+  RepairWorker(Cluster& cluster, RpcServer& server, BlockStore& store, const LoadGauge& gauge,
+               VerdictHook on_verdict);
 
   uint64_t bytes_rebuilt() const { return bytes_rebuilt_; }
 
@@ -32,6 +34,7 @@ class RepairWorker {
   Cluster& cluster_;
   BlockStore& store_;
   const LoadGauge& gauge_;
+  VerdictHook on_verdict_;
   Intake intake_;
   ByteWindow outflow_;
   uint64_t bytes_rebuilt_ = 0;

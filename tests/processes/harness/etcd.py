@@ -58,6 +58,9 @@ class Etcd:
     def put(self, key, value):
         self._post("put", key=key.encode(), value=value)
 
+    def delete(self, key):
+        self._post("deleterange", key=key.encode())
+
     def flip_bit(self, value, offset, bit):
         """Damages `value` wherever this member's database has it. Returns how often that is."""
         path = Path(self._process["data_dir"]) / "member/snap/db"

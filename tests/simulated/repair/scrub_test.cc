@@ -1,6 +1,5 @@
 // The background scrub of whole clusters.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "node/messages/log_messages.h"
@@ -153,10 +152,8 @@ TEST(Scrub, DamageIsNotedAtOnceThoughOtherDamageWasJustNoted) {
   EXPECT_TRUE(IsDamageMendedAfterACrash(/*notes_commit=*/true));
 }
 
-// It is left to the next read or round, as if it had not been found.
-TEST(OpenBug, ACrashForgetsDamageWhoseNoteHasNotCommitted) {
-  const bool is_mended = IsDamageMendedAfterACrash(/*notes_commit=*/false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_mended), "is_mended");
+TEST(Scrub, ItsHolderRemembersDamageWhoseNoteHasNotCommitted) {
+  EXPECT_TRUE(IsDamageMendedAfterACrash(/*notes_commit=*/false));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "cli/operate/awaited_guard.h"
 #include "cli/operate/peers.h"
 #include "mirror/sites/awaited_word.h"
 #include "testkit/fakes/test_errors.h"
@@ -197,7 +198,25 @@ TEST_F(TwoStandbysInAnUpgrade, OneThatHasHeardNoWordNeedsForce) {
   SetPaused(true);
   StopAndUpgrade(far);
   scenario.RunFor(15s);
-  EXPECT_THAT(Objection(far), HasSubstr("no primary has been heard to wait for it"));
+  Console console(far);
+  *scenario.Attempt(console.Refresh());
+  std::vector<LogDescription> logs = *scenario.Attempt(console.DescribeLogs());
+  for (LogDescription& log : logs) {
+    log.catch_up.reset();  // The simulated release has stored a goal, unlike the real one.
+  }
+  EXPECT_EQ(WhyMayLackConfirmed(console.settings(), console.settings().awaited, logs),
+            "no primary has been heard to wait for it");
+}
+
+TEST_F(TwoStandbysInAnUpgrade, OneNeedsForceUntilItsPrimaryIsUpgraded) {
+  StopAndUpgrade(far);
+  scenario.AwaitWatermark(scenario.Write(), "far");
+  scenario.RunFor(10s);
+  EXPECT_THAT(Objection(far), HasSubstr("below level 3"));
+  fabric.Heal();
+  StopAndUpgrade(primary);
+  scenario.RunFor(15s);
+  EXPECT_EQ(Objection(far), "");
 }
 
 TEST_F(TwoStandbysInAnUpgrade, APauseDoesNotOutlastAResumptionThatGaveNoWord) {

@@ -25,7 +25,8 @@ Ruling AwaitedSince(const Settings& before, const Settings& after, const Peer& p
     // With no word, as after an upgrade, any peer may still be catching up.
     return before.awaited && after.awaited && HoldsEarlierReigns(before, peer) ? always : now;
   }
-  if (before.level < FormatLevel::kSafeguards) return now;
+  // The levels below recorded nothing of who had caught up.
+  if (before.level < FormatLevel::kSafeguards && after.level > before.level) return now;
   if (!before.awaited) return Awaits(before, peer.name) ? always : now;
   const AwaitedPeers::Entry* entry = before.awaited->Find(peer.name, peer.id);
   return entry != nullptr ? entry->since.value_or(now) : now;
@@ -89,7 +90,7 @@ void ReviewWhoIsAwaited(const Settings& before, Settings& after) {
   if (after.awaited && after.awaited->ruled.reign.founder != after.founder()) {
     after.awaited.reset();
   }
-  if (!Reigns(after) || after.level < FormatLevel::kSafeguards) return;
+  if (!Reigns(after)) return;
   AwaitedPeers word = WordOf(before, after);
   const bool is_new = after.awaited ? after.awaited->peers != word.peers ||
                                           Pack(after.awaited->witness) != Pack(word.witness) ||

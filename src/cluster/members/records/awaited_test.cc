@@ -80,11 +80,10 @@ TEST_F(WordOfAPrimary, HasNoPauseFromBeforeItsReign) {
   EXPECT_EQ(Since("b")->version, 0) << "the last primary has all that it confirmed";
 }
 
-TEST_F(WordOfAPrimary, IsNotStoredUntilTheLevelAllowsIt) {
+TEST_F(WordOfAPrimary, VouchesForNoPeerFromBelowTheFloor) {
+  SetPaused(true);
   own.awaited.reset();
   own.level = FormatLevel::kCollections;
-  SetPaused(true);
-  EXPECT_FALSE(own.awaited.has_value());
   ChangeSettings(own, [](Settings& settings) { settings.level = FormatLevel::kSafeguards; });
   EXPECT_EQ(Since("b"), own.awaited->ruled) << "it may still be catching up";
   EXPECT_EQ(Since("c"), std::nullopt);

@@ -172,18 +172,11 @@ void Apply(Settings& settings, const events::StepDown& event) {
   if (is_later || event.reign == settings.followed) Follow(settings, event.reign, event.leader);
 }
 
-void Renounce(Settings& settings, const std::string& leader) {
+void Renounce(Settings& settings) {
   // Its own peers may have followed that reign, and would tell it of that again.
-  const auto is_another = [&](const Peer& peer) { return peer.name != leader; };
-  if (settings.level >= FormatLevel::kSafeguards) {
-    std::vector<Reign>& all =
-        settings.renounced ? *settings.renounced : settings.renounced.emplace();
-    if (all.size() == kMostRenounced) all.erase(all.begin());
-    all.push_back(settings.followed);
-  } else if (std::ranges::any_of(settings.peers, is_another)) {
-    Fail(Fault::kRefused, "{} has seen a later promotion than {}, and so may its peers have",
-         settings.name, leader);
-  }
+  std::vector<Reign>& all = settings.renounced ? *settings.renounced : settings.renounced.emplace();
+  if (all.size() == kMostRenounced) all.erase(all.begin());
+  all.push_back(settings.followed);
   settings.awaited.reset();
   settings.reign_starts.reset();
 }
@@ -194,7 +187,7 @@ void Apply(Settings& settings, const events::Yield& event) {
     if (!event.is_ignored || settings.leader != settings.name) {
       Fail(Fault::kRefused, "{} has seen a later promotion than {}", settings.name, event.leader);
     }
-    Renounce(settings, event.leader);
+    Renounce(settings);
   }
   GiveUpCut(settings);
   if (!IsIn<GoingBack, Rebuilt>(settings)) Enter(settings, Deposed{});

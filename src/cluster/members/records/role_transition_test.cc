@@ -196,17 +196,13 @@ TEST(RoleTransition, TheLeadersNameBelongsToTheReignThatIsFollowed) {
   EXPECT_EQ(Transition(settings, events::Hear{kReserved, ""}).leader, "");
 }
 
-TEST(Renouncing, IsRefusedIfItCannotBeStoredAndAPeerMayHaveFollowed) {
+TEST(Renouncing, IsStoredSinceAPeerMayHaveFollowed) {
   const events::Yield yield{kEarlier, "primary", /*is_ignored=*/true};
   Settings receiver = In(roles::Primary{});
   receiver.leader = receiver.name;
-  receiver.level = FormatLevel::kSafeguards;
   receiver.peers = {{.name = "primary"}, {.name = "follower"}};
   EXPECT_EQ(Transition(receiver, yield).followed, kEarlier);
-  receiver.level = FormatLevel::kCollections;
-  EXPECT_THROW(std::ignore = Transition(receiver, yield), Error);
-  receiver.peers.pop_back();
-  EXPECT_EQ(Transition(receiver, yield).followed, kEarlier);
+  EXPECT_TRUE(Transition(receiver, yield).HasRenounced(receiver.followed));
 }
 
 }  // namespace
