@@ -32,8 +32,6 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [Many reads of thousands of keys pass a small memory (open)](long-reads-pass-a-small-memory.md)
 - [An old peer stops a primary again for a loss that it accepted (open)](old-peer-stops-a-primary-for-an-accepted-loss.md)
 - [`recover` waits for a node that was off while the others restarted (open)](roll-call-is-not-renewed-below-full-width.md)
-- [A second reseed is refused after it has stopped the mirror (open)](second-reseed-is-refused-too-late.md)
-- [A rebuild misses that a holder has changed its domain (open)](rebuild-misses-a-change-of-domain.md)
 
 ## 1. Role changes committed on stale checks
 
@@ -546,6 +544,8 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 
 ## Fixed since 0.4.0
 
+- [A second reseed is refused after it has stopped the mirror](second-reseed-is-refused-too-late.md)
+- [A rebuild missed that a holder had changed its domain](rebuild-misses-a-change-of-domain.md)
 - [`checkpoint` gave up on slow work, and left space unfreed](checkpoint-gives-up-on-slow-work.md)
 - [A briefly promoted filtered copy passes for a whole one](a-briefly-promoted-filtered-copy-passes-for-whole.md)
 - [A killed switchover leaves the writes paused](a-killed-switchover-leaves-writes-paused.md)
