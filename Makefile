@@ -64,7 +64,8 @@ test-simulated: programs
 	$(CTEST) --label-exclude unit
 
 test-processes: process-programs previous-release
-	HARBOR=$(BUILD)/harbor $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) --dist loadfile --durations 10
+	HARBOR=$(BUILD)/harbor $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) --dist loadfile --durations 10 \
+	  tests/processes
 
 sanitize: | test-packages
 	$(MAKE) BUILD=build-asan SANITIZE=address,undefined build-asan/build.ninja

@@ -40,3 +40,9 @@ The first `make check` failed in `OpenBugOfFullDisks.NothingIsFreedOnceNoMergeFi
 The test takes the store's size after `Reclaim` as the size of the disk. That was 1.74 MB in nearly all good runs, and 1.92 MB in all three bad ones: replaced tables were still held, most likely by a probe, and their room later let a merge fit.
 It now lets the engine settle first. All of 600 crowded runs then measured 1.74 MB, and passed.
 A second test of that file failed once, by [a bug of the engine](bugs/probe-holds-the-room-for-merges.md).
+
+## The first full run
+
+It shared the machine with eight other builds, at a load of 90 to 210, so its times are upper bounds. `harbor` was built in 193 s, and the 1,050 Python tests then took 709 s on 16 workers.
+Two failed, both by messages and neither by a timeout. The table of times by file was missing, since pytest's controller loads a `conftest.py` only from a path on its command line. The Makefile now gives that path.
+The order of the files is still partly a guess: only its first eight come from that run's slowest tests.
