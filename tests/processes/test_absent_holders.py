@@ -83,9 +83,7 @@ def settled_directories_on(nodes):
 def test_recover_needs_no_eviction_if_a_third_node_had_joined_late(init_site):
     site = init_site("east", "--role", "primary", "--nodes", 5, "--logs", 1)
     *first, late = site.processes("node")
-    for process in site.processes("etcd") + first:
-        site.start(process)
-    site.wait_serving()
+    site.found_with(*site.processes("etcd"), *first)
     wait_until(lambda: [node["state"] for node in site.status().get("nodes", [])].count("up") == 4,
                "the first nodes")
     wait_until(lambda: len({log for log, _ in directories_on(first)}) == 3, "its landing streams")

@@ -13,9 +13,7 @@ def test_a_drained_node_keeps_a_rolled_back_log_closed(init_site, restarts):
     site = init_site("east", "--role", "primary", "--nodes", 6, "--logs", 1)
     (etcd,), (bystander, first, *others) = site.processes("etcd"), site.processes("node")
     old, new = others[:2], others[2:]
-    for process in (etcd, bystander, first, *old):
-        site.start(process)
-    site.wait_serving()
+    site.found_with(etcd, bystander, first, *old)
     wait_until(lambda: site.run("nodes", "drain", bystander["name"], expect=None).returncode == 0,
                "the drain")
     take_snapshot(site, [etcd, first], killing=old)

@@ -1,14 +1,8 @@
 """A standby that is rebuilt on empty disks while one of its machines is off."""
 
-import re
 import shutil
 
 from harness import wait_until
-
-
-def without_node(config, name):
-    tables = re.split(r"^(?=\[)", config, flags=re.MULTILINE)
-    return "".join(table for table in tables if f'name = "{name}"' not in table)
 
 
 def test_a_machine_that_boots_with_its_old_disk_is_only_a_node_that_is_down(init_site):
@@ -30,12 +24,10 @@ def test_a_machine_that_boots_with_its_old_disk_is_only_a_node_that_is_down(init
     assert [log["owner"] for log in dr.status()["logs"]] == [None]
 
     # The operator says that it has no data that is wanted.
-    shorter = dr.dir / "shorter.toml"
-    shorter.write_text(without_node(dr.config.read_text(), late["name"]))
-    for process in dr.processes("node")[:-1]:
+    others = dr.processes("node")[:-1]
+    for process in others:
         dr.kill(process["name"])
-        dr.start(process, shorter)
-    dr.wait_serving()
+    dr.found_with(*others)
     primary.run("peer", "add", "dr")
     primary.wait_mirrored("dr")
 

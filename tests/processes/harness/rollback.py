@@ -47,9 +47,7 @@ def write_and_roll_back(site, keep_etcd, as_disk=True):
     etcd returns from that moment too, or else empty. Yields the nodes that are off."""
     (etcd,), (first, *others) = site.processes("etcd"), site.processes("node")
     old, new = others[:2], others[2:]
-    for process in (etcd, first, *old):
-        site.start(process)
-    site.wait_serving()
+    site.found_with(etcd, first, *old)
     rolled_back = [etcd, first] if keep_etcd else [first]
     take_snapshot(site, rolled_back, killing=old)
     for process in new:

@@ -1,3 +1,4 @@
+import re
 import shutil
 
 from harness.client import ClusterClient
@@ -39,6 +40,18 @@ class Site:
             self.start(process)
         self.wait_serving()
         return self
+
+    def found_with(self, *processes):
+        """Starts these with a file that lists no other node, since a new cluster waits for all."""
+        absent = [f'name = "{node["name"]}"' for node in self.processes("node")
+                  if node not in processes]
+        tables = re.split(r"^(?=\[)", self.config.read_text(), flags=re.MULTILINE)
+        shorter = self.dir / f"{self.name}-founders.toml"
+        shorter.write_text("".join(
+            table for table in tables if not any(line in table for line in absent)))
+        for process in processes:
+            self.start(process, shorter if process["kind"] == "node" else None)
+        self.wait_serving()
 
     def wait_serving(self):
         def serving():
