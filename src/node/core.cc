@@ -17,6 +17,7 @@
 #include "mirror/link/detours.h"
 #include "node/branches/branch_remains.h"
 #include "node/branches/branch_shedding.h"
+#include "node/fencing/fencing.h"
 #include "node/health/damage_marks.h"
 #include "node/health/health_watch.h"
 #include "node/joining/etcd_witness.h"
@@ -111,6 +112,7 @@ class RunningCore final : public Core {
     network_.HandleForwarding(server_);
     ServeLogRequests(server_, cluster_, *host_);
     primary_search_.emplace(cluster_, server_, [this] { return Source(); });
+    fencing_.emplace(cluster_, server_);
     scope_.Spawn(RunUntilDismissed());
   }
 
@@ -128,6 +130,7 @@ class RunningCore final : public Core {
             .disk_problem = store_->write_problem(),
             .streams = host_->StreamStatus(),
             .branch_logs = host_->BranchStatus(),
+            .fence = fencing_->status(),
             .detours = network_.Status()};
   }
 
@@ -228,6 +231,7 @@ class RunningCore final : public Core {
   std::unique_ptr<Repairer> repairer_;
   std::optional<LogHost> host_;
   std::optional<PrimarySearch> primary_search_;
+  std::optional<Fencing> fencing_;
   RecoveryDeputy deputy_{cluster_, server_, surroundings_.recover};
   Future<> dismissed_;
   Scope scope_;

@@ -185,12 +185,14 @@ std::set<Bytes> Crowd::KeysOf(Site& site) {
   return keys;
 }
 
-Crowd::Verb Crowd::Promote(Site& site, bool force, bool consistent) {
+Crowd::Verb Crowd::Promote(Site& site, bool force, bool consistent, bool unfenced) {
   return [=, this, &site](Command& command) {
     spdlog::info("COMMAND promote {}, force {}, consistent {}", site.name(), force, consistent);
     promoted_ = true;
+    if (unfenced) unfenced_.insert(site.name());
     Export* out = consistent ? &NewExport() : nullptr;
-    Task<> run = Discard(harbor::Promote(command.Open(site), {.consistent = out, .force = force}));
+    Task<> run = Discard(harbor::Promote(
+        command.Open(site), {.consistent = out, .force = force, .unfenced = unfenced}));
     return consistent ? Excused(site, std::move(run)) : std::move(run);
   };
 }
@@ -300,6 +302,11 @@ void Crowd::Bustle() {
   }
 }
 
+void Crowd::PromoteAnyway(Site& site) {
+  const bool consistent = site.view().settings.role.cut_ms() != 0;
+  std::ignore = Run(Promote(site, /*force=*/true, consistent, /*unfenced=*/true));
+}
+
 // Does what the runbook says. Yields whether every other cluster then follows the leader.
 bool Crowd::Mend() {
   for (Site& from : deployment_.sites()) {
@@ -309,7 +316,7 @@ bool Crowd::Mend() {
   }
   if (Leader() == nullptr) {
     Site& site = deployment_.rng().Pick(deployment_.sites());
-    std::ignore = Run(Promote(site, /*force=*/true, site.view().settings.role.cut_ms() != 0));
+    PromoteAnyway(site);
     return false;
   }
   Site& leader = *Leader();
@@ -323,7 +330,7 @@ bool Crowd::Mend() {
       return Discard(AddPeer(command.Open(leader), leader.PeerFor(site.name()), /*force=*/true));
     });
     if (site.view().settings.followed.Supersedes(leader.view().settings.followed)) {
-      std::ignore = Run(Promote(site, /*force=*/true, site.view().settings.role.cut_ms() != 0));
+      PromoteAnyway(site);
     }
   }
   return all && RoleOf(leader) == Role::kPrimary;

@@ -18,7 +18,7 @@ class Crowd {
   // Returns once every cluster holds some first writes.
   explicit Crowd(Deployment& deployment);
 
-  Verb Promote(Site& site, bool force, bool consistent = false);
+  Verb Promote(Site& site, bool force, bool consistent = false, bool unfenced = false);
   Verb Switchover(Site& from, Site& to);
   Verb Rejoin(Site& site, Site& primary, bool reseed);
 
@@ -27,6 +27,10 @@ class Crowd {
   Result<> Run(Verb verb) { return Resume(Begin(std::move(verb), 0)); }
   Result<> Resume(Command& command);
   void Kill(Command& command);
+
+  // The primary of the latest reign, if any cluster is one.
+  Site* Leader();
+  bool HasTriedUnfenced(const Site& site) const { return unfenced_.contains(site.name()); }
 
   // Random verbs on random clusters, beside cuts, restarts, trims and faults of etcd.
   void Bustle();
@@ -54,7 +58,7 @@ class Crowd {
   Verb DrawVerb();
   void Disturb(Site& site);
   void AwaitStandstill(const Command& command);
-  Site* Leader();
+  void PromoteAnyway(Site& site);
   bool Mend();
 
   Deployment& deployment_;
@@ -62,6 +66,7 @@ class Crowd {
   std::set<Bytes> acknowledged_;
   std::set<Bytes> exported_;
   bool promoted_ = false;
+  std::set<std::string> unfenced_;
   uint64_t writes_ = 0;
   std::vector<std::unique_ptr<Export>> exports_;
   std::map<std::string, Excuse> excuses_;  // By site.

@@ -5,6 +5,7 @@
 #include "cli/operate/awaited_guard.h"
 #include "cli/operate/rivals.h"
 #include "cli/operate/role_change.h"
+#include "cli/operate/witness.h"
 #include "cluster/members/records/levels.h"
 #include "mirror/link/peer_link.h"
 #include "mirror/sites/peer_addresses.h"
@@ -215,10 +216,12 @@ Peer PeerFor(const Site& sink) {
 }
 
 Task<> EnsurePeer(Site& source, Settings checked, Peer peer) {
-  co_await source.Update([&](Settings& settings) {
+  const auto ship = [&](Settings& settings) {
     RequireSameStanding(checked, settings);
     ShipTo(settings, peer);
-  });
+  };
+  co_await EndPactBefore(source, ship);
+  co_await source.Update(ship);
 }
 
 Filter FilterOfCopy(std::span<const LogDescription> ours, std::span<const LogDescription> theirs) {

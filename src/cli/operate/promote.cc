@@ -332,20 +332,24 @@ Task<Promotion> Promote(Site& site, PromoteOptions options) {
   PrimaryGuard guard(change, options.force);
   // A run that has chosen a cut has passed it, and may have gone back since.
   const AwaitedGuard awaited(site, logs.open, options.force || was_cut);
+  FenceGuard fence(change, options.force, options.unfenced);
   if (options.dry_run) {
     plan.live_primary = (co_await guard.Look(logs.Askers())).name;
     plan.may_lack = co_await awaited.Look();
+    plan.fence = co_await fence.Look();
     co_return co_await Report(site, std::move(plan), logs.ids, logs);
   }
   co_await guard.RefuseBesidePrimary(logs.Askers());
   co_await awaited.RefuseUnlessAwaited();
 
   // This closes the sinks and stops any earlier command, so each log's end, and the era, are final.
-  co_await change.Commit(role_events::Close{.keeps_cut = consistent});
+  const FenceOutlook outlook = co_await fence.Close(/*keeps_cut=*/consistent);
   co_await Describe(site, logs, needs_all);
   co_await CheckLogs(change, logs, consistent);
   const std::vector<LogId> planned = logs.ids;
   plan = co_await Plan(change, logs, consistent);
+  plan.fence = outlook;
+  co_await fence.OutwaitLeases();
   if (consistent) {
     co_await guard.RefuseBesidePrimary(logs.Askers());
     plan.exported = co_await GoBackToOneMoment(change, plan, *options.consistent);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cli/operate/fence_guard.h"
 #include "cli/operate/going_back.h"
 
 namespace harbor {
@@ -8,6 +9,7 @@ struct PromoteOptions {
   bool dry_run = false;
   Export* consistent = nullptr;  // If set, first go back to one moment across all logs.
   bool force = false;            // Even beside a healthy primary, or if it was not awaited.
+  bool unfenced = false;         // Even if the witness gives no grant.
 };
 
 struct Promotion {
@@ -22,6 +24,7 @@ struct Promotion {
   // Of a dry run: the healthy primary for whose sake it would be refused. May be empty.
   std::string live_primary;
   std::string may_lack;  // Of a dry run: why it may lack confirmed writes, or empty.
+  FenceOutlook fence;
   Reign reign;
   WallMs complete_ms = 0;  // Every log holds all entries before this time.
   WallMs cut_ms = 0;       // Of a consistent one: the same, in the source's steady time.
@@ -33,8 +36,8 @@ struct Promotion {
 
 // Makes a standby the primary, without the old one, and returns once every log has the role,
 // except those that no node can take over: they take it when they open.
-// Throws kRefused while a healthy primary answers for every log. Safe to run again after a crash at
-// any step, and beside any other command.
+// Throws kRefused while a healthy primary answers for every log, or if a witness cannot fence it.
+// Safe to run again after a crash at any step, and beside any other command.
 Task<Promotion> Promote(Site& site, PromoteOptions options);
 
 // Throws kRefused unless every log is a whole copy, of one history, that can take writes.

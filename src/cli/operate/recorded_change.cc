@@ -1,5 +1,7 @@
 #include "cli/operate/recorded_change.h"
 
+#include "cli/operate/witness.h"
+
 namespace harbor {
 
 Error FailureAfterRecording(const ChangeWords& words, const Error& cause) {
@@ -10,6 +12,7 @@ Error FailureAfterRecording(const ChangeWords& words, const Error& cause) {
 
 Task<> RecordAndAwait(Site& site, ChangeWords words, std::function<void(Settings&)> change,
                       std::function<Task<>(const Settings&)> await) {
+  co_await EndPactBefore(site, change);
   bool was_sent = false;
   Result<Settings> recorded = co_await Try(site.Update([&](Settings& settings) {
     change(settings);

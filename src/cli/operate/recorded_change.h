@@ -25,8 +25,8 @@ Task<T> AfterRecording(ChangeWords words, Task<T> step) {
   }
 }
 
-// Site::Update, and then `await` with its outcome. Any error but kUnknownOutcome means that nothing
-// was changed.
+// Site::Update, after ending a pact that is in its way, and then `await` with its outcome. Any
+// error but kUnknownOutcome means that nothing was changed.
 Task<> RecordAndAwait(Site& site, ChangeWords words, std::function<void(Settings&)> change,
                       std::function<Task<>(const Settings&)> await);
 

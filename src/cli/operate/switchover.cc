@@ -4,6 +4,7 @@
 #include "cli/operate/peers.h"
 #include "cli/operate/promote.h"
 #include "cli/operate/reigns.h"
+#include "cli/operate/witness.h"
 #include "cluster/members/records/levels.h"
 #include "core/runtime/promise.h"
 #include "core/runtime/racers.h"
@@ -158,6 +159,9 @@ Task<Duration> Swap(RoleChange& from, Site& to_site) {
     RequireLevel(from.settings(), to_site.settings().level);
     co_await AwaitSmallLag(from.site(), to_site);
     co_await CheckReaches(to_site, from.site());
+    // The heir of the pact may be a third site, which could not fence the next primary.
+    if (from.settings().witness) co_await from.site().Refresh();
+    co_await EndAnyPact(from.site());
   }
   co_await from.Check();
   co_await to_site.Refresh();

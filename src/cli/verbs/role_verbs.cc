@@ -43,6 +43,8 @@ class PromoteVerb : public Verb {
                  "Confirm: writes that have not reached this cluster are left behind");
     app.add_flag("--force", force_,
                  "Promote even beside a healthy primary, or if confirmed writes may be missing");
+    app.add_flag("--unfenced", unfenced_,
+                 "Promote even if the witness cannot stop the old primary from taking writes");
   }
 
   int Run() override {
@@ -66,7 +68,7 @@ class PromoteVerb : public Verb {
     {
       Progress progress("promote");
       progress.Show("waiting for every log");
-      promotion = admin.Run(Promote(admin.site(), {dry_run_, out, force_}));
+      promotion = admin.Run(Promote(admin.site(), {dry_run_, out, force_, unfenced_}));
     }
     // An interrupted run may have exported and dropped them.
     if (file) promotion.exported = file->size();
@@ -125,6 +127,7 @@ class PromoteVerb : public Verb {
                                   {"complete_through_ms", promotion.complete_ms},
                                   {"filtered", !promotion.filter.prefixes.empty()},
                                   {"exported", promotion.exported}};
+    report["fenced"] = promotion.fence.is_fenced();
     if (rival_) report["deposes"] = rival_->name;
     for (size_t id = 0; id < promotion.logs.size(); ++id) {
       const Promotion::Log& log = promotion.logs[id];
@@ -142,6 +145,20 @@ class PromoteVerb : public Verb {
   void PrintExported(const Promotion& promotion) const {
     fmt::print("Exported {} to {}, counting earlier runs.\n",
                CountText(promotion.exported, "later write", "later writes"), export_path_);
+  }
+
+  void PrintFence(const FenceOutlook& fence) const {
+    if (dry_run_ && fence.hears_primary && !force_) {
+      fmt::print("The witness still hears from the primary, so a promotion needs --force.\n");
+    }
+    if (fence.is_fenced()) {
+      fmt::print("The old primary {} fenced.\n", dry_run_ ? "would be" : "is");
+    } else if (fence.has_witness && dry_run_) {
+      fmt::print("The old primary cannot be fenced, so a promotion needs --unfenced: {}.\n",
+                 fence.obstacle);
+    } else if (fence.has_witness) {
+      fmt::print("The old primary is not fenced, and may still take writes: {}.\n", fence.obstacle);
+    }
   }
 
   void Print(const std::string& name, const Promotion& promotion) const {
@@ -182,6 +199,7 @@ class PromoteVerb : public Verb {
     if (!promotion.may_lack.empty()) {
       fmt::print("{}: promote another standby, or add --force.\n", promotion.may_lack);
     }
+    PrintFence(promotion.fence);
     if (dry_run_) {
       fmt::print("Nothing was changed.\n");
       return;
@@ -202,6 +220,7 @@ class PromoteVerb : public Verb {
   bool consistent_ = false;
   bool yes_ = false;
   bool force_ = false;
+  bool unfenced_ = false;
   std::optional<Rival> rival_;
 };
 

@@ -102,6 +102,7 @@ class Server final : public WebServer {
 
   HttpReply ReadinessAsPrimary() {
     const bool is_primary = node().core.cluster().settings().TakesWrites();
+    if (is_primary && node().core.logs().LacksLease()) return TextReply(503, "no lease");
     return is_primary ? Readiness() : TextReply(503, "not the primary");
   }
 

@@ -1,5 +1,6 @@
 #include "log/owner/open_log.h"
 
+#include "cluster/members/records/pact_rules.h"
 #include "log/owner/waking.h"
 #include "log/takeover/new_term.h"
 
@@ -16,6 +17,14 @@ const PeerEvidence* FindEvidence(const DirectoryState& state, std::string_view p
   if (found == state.peer_evidence->end()) return nullptr;
   const PeerEvidence& evidence = found->second;
   return evidence.peer == entry->id ? &evidence : nullptr;
+}
+
+// Whether clients must be refused, since a standby may have been promoted. Heartbeats go on.
+bool LacksLease(OpenLog& open_log) {
+  LogContext& context = open_log.context;
+  const Pact* pact = PactToObey(open_log.state().settings, context.cluster.settings());
+  return pact != nullptr && context.cluster.lease().Left(pact->number) == Duration{} &&
+         context.first_lease.Left(pact->number) == Duration{};
 }
 
 }  // namespace
@@ -48,6 +57,8 @@ class OpenLog::Served final : public ServedLog {
     if (!open_log_->context.writable() && open_log_->context.ExpectsNodes(opened_at_)) {
       return Failed<Position>(Fault::kNotOwner, "the log is waiting for nodes to start");
     }
+    if (LacksLease(*open_log_))
+      return Failed<Position>(Fault::kUnavailable, LeaseHasLapsed().what());
     return open_log_->executor.Submit(std::move(job));
   }
 
@@ -98,8 +109,11 @@ class OpenLog::Served final : public ServedLog {
   }
 
   void RequireNotOutranked() const override {
-    if (closed() || !open_log_->IsOutranked()) return;
-    Fail(Fault::kUnavailable, "another cluster has been promoted, and this one is out of date");
+    if (closed()) return;
+    if (open_log_->IsOutranked()) {
+      Fail(Fault::kUnavailable, "another cluster has been promoted, and this one is out of date");
+    }
+    if (LacksLease(*open_log_)) throw LeaseHasLapsed();
   }
 
   std::optional<Position> Watermark(std::string_view peer) const override {
@@ -341,6 +355,7 @@ Task<> OpenLog::BindSettings() {
     if (edit.settings->TakesWrites() && promoted && IsWhole(state(), entries.last())) {
       edit.term = NewTerm(*edit.settings, state().history, entries.last());
     }
+    context.first_lease.BeginIfNew(bound, *edit.settings);
     co_await directory->Commit(std::move(edit)).Get();
   }
 }

@@ -1,3 +1,4 @@
+#include "cluster/members/site/lease.h"
 #include "core/base/checksum.h"
 #include "core/base/slots.h"
 #include "core/system/host_port.h"
@@ -148,6 +149,9 @@ void ReplyMap(Client& client, Args args, Reply& reply) {
   Node& node = client.node;
   const SlotMap* primary = client.BelongsElsewhere() ? node.primary_site.Map() : nullptr;
   if (client.BelongsElsewhere() && primary == nullptr) throw Rejection(node.NoPrimary());
+  // So that a library asks at its other addresses, where the next primary may be.
+  if (node.router.LacksLease())
+    throw Rejection(fmt::format("CLUSTERDOWN {}", LeaseHasLapsed().what()));
   const ClusterId cluster = primary ? primary->cluster : node.view().settings.id;
   Bytes& encoded = node.view_replies[{cluster, ResolveCommand(args).name, reply.protocol()}];
   if (encoded.empty()) {

@@ -1,0 +1,82 @@
+#include "cli/operate/fence_guard.h"
+
+#include "cli/operate/first_answer.h"
+#include "mirror/sites/reign_news.h"
+
+namespace harbor {
+namespace {
+
+constexpr Duration kAskAgain = 100ms;
+constexpr CallOptions kConsultCall{.timeout = kPactCall.timeout + 500ms};
+// The primary's last calls may still have been on their way.
+constexpr Duration kLongestLook = WitnessReport::kSilence + 500ms;
+
+}  // namespace
+
+Task<FenceOutlook> FenceGuard::Ask(std::optional<Pact> claim) {
+  const Settings& own = change_.settings();
+  const ReignNews news = NewsOf(own);
+  const ConsultWitness request{
+      own.witness.value(),
+      {.latest = news.latest, .leader = news.leader, .claim = claim, .force = force_}};
+  auto report = co_await Try(FirstAnswer(change_.site(), request, kConsultCall));
+  FenceOutlook outlook{.has_witness = true};
+  if (!report.ok()) {
+    outlook.obstacle = fmt::format("the witness at {} does not answer: {}", request.witness.address,
+                                   report.error().what());
+    co_return outlook;
+  }
+  ledger_ = std::move(report->ledger);
+  outlook.obstacle = WhyNoGrant(own, ledger_);
+  // It renews no more for a primary whose pact it has granted to an earlier run.
+  const bool is_granted = outlook.obstacle.empty() && ledger_.granted == ledger_.armed->number;
+  outlook.hears_primary = report->hears_primary && !is_granted;
+  if (claim && outlook.obstacle.empty() && ledger_.granted != claim->number) {
+    outlook.obstacle = "the primary has just changed its pact";
+  }
+  co_return outlook;
+}
+
+Task<FenceOutlook> FenceGuard::Look() {
+  if (!change_.settings().witness) co_return {};
+  for (const Instant give_up = Now() + kLongestLook;; co_await Sleep(kAskAgain)) {
+    FenceOutlook outlook = co_await Ask(std::nullopt);
+    if (force_ || !outlook.hears_primary || Now() >= give_up) co_return outlook;
+  }
+}
+
+void FenceGuard::RequireFlags(const FenceOutlook& outlook) const {
+  if (outlook.hears_primary && !force_) {
+    Fail(Fault::kRefused,
+         "the witness still hears from the primary, so that may be well, and only cut off from {}. "
+         "To depose it anyway, and leave its newest writes behind, add --force",
+         change_.settings().name);
+  }
+  if (outlook.obstacle.empty() || may_be_unfenced_) return;
+  Fail(Fault::kRefused,
+       "the old primary cannot be fenced: {}. If it is running, it goes on acknowledging writes "
+       "that {} will never have. And if it has paused or removed {} unheard, confirmed writes are "
+       "lost too. Make sure that it has stopped, and then add --unfenced",
+       outlook.obstacle, change_.settings().name, change_.settings().name);
+}
+
+Task<FenceOutlook> FenceGuard::Close(bool keeps_cut) {
+  FenceOutlook outlook = co_await Look();
+  RequireFlags(outlook);
+  const std::optional<Pact> pact = outlook.is_fenced() ? ledger_.armed : std::nullopt;
+  if (pact) outlook = co_await Ask(pact);
+  RequireFlags(outlook);
+  role_events::Close close{.keeps_cut = keeps_cut, .may_be_unfenced = may_be_unfenced_};
+  if (outlook.is_fenced()) close.granted_pact = pact->number;
+  co_await change_.Commit(close);
+  if (outlook.is_fenced()) leases_end_at_ = Now() + WaitAfterClosing(*pact);
+  co_return outlook;
+}
+
+Task<> FenceGuard::OutwaitLeases() const {
+  while (Now() < leases_end_at_) {
+    co_await SleepUntil(leases_end_at_);
+  }
+}
+
+}  // namespace harbor

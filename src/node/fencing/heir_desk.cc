@@ -1,0 +1,51 @@
+#include "node/fencing/heir_desk.h"
+
+#include "mirror/wire/own_settings.h"
+#include "node/fencing/messages.h"
+#include "node/messages/log_messages.h"
+
+namespace harbor {
+namespace {
+
+constexpr uint32_t kLogsAsked = 3;
+
+// The view may be stale, and a restored etcd may have forgotten a promotion, so both must agree.
+Task<Renewal> Renew(Cluster& cluster, Pact pact) {
+  RequireHeir(cluster.settings(), pact);
+  const MetaStore::Outcome read = co_await cluster.Commit({.get = {SettingsKey()}});
+  RequireHeir(UnpackMeta<Settings>(read.got[0].value), pact);
+  const Settings& own = cluster.settings();
+  RequireHeir(own, pact);
+  Renewal renewal{.has_ended = Reaches(own.ended_pact, pact.number)};
+  if (own.witness && own.awaited) renewal.word = own.awaited->ruled;
+  co_return renewal;
+}
+
+// `recover` takes the settings from the logs, so the promise counts only once one has bound it.
+Task<Empty> End(Cluster& cluster, Pact pact) {
+  RequireHeir(cluster.settings(), pact);
+  co_await ChangeOwnSettings(cluster, [pact](Settings& settings) { EndAsHeir(settings, pact); });
+  Gather<LogDescription> logs;
+  for (uint32_t number = 0; number < std::min(kLogsAsked, cluster.settings().logs); ++number) {
+    const LogId log{number};
+    logs.Add(0, cluster.Call(cluster.view().OwnerOf(log).node,
+                             DescribeLog{log, cluster.settings().version}));
+  }
+  while (auto log = co_await logs.Next()) {
+    if (log->result.ok() && Reaches(log->result->settings.ended_pact, pact.number)) co_return {};
+  }
+  Fail(Fault::kUnavailable, "its logs cannot store the end of the pact");
+}
+
+}  // namespace
+
+void ServeAsHeir(RpcServer& server, Cluster& cluster) {
+  server.Handle<RenewLease>(
+      [&cluster](RenewLease request) { return Renew(cluster, request.pact); });
+  server.Handle<EndPact>([&cluster](EndPact request) { return End(cluster, request.pact); });
+  server.Handle<ConsultWitness>([&cluster](const ConsultWitness& request) {
+    return CallWitness(cluster.network(), request.witness, request.question);
+  });
+}
+
+}  // namespace harbor

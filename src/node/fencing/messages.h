@@ -1,0 +1,101 @@
+#pragma once
+
+// What is said about pacts. cluster/members/records/pact_rules.h has the rules.
+
+#include "cluster/members/records/pact_rules.h"
+#include "core/runtime/rpc.h"
+
+namespace harbor {
+
+// These are small, and a late one may stop the primary.
+constexpr CallOptions kPactCall{.priority = Priority::kCommit, .timeout = 2s};
+
+// What an heir says besides. A witness leaves it empty.
+struct Renewal {
+  std::optional<Ruling> word;  // The latest that it has stored with a witness.
+  bool has_ended = false;      // It has agreed to end the pact.
+  HARBOR_FIELDS(word, has_ended);
+};
+
+// The witness answers, and so does any node of the heir. Success is a lease.
+struct RenewLease {
+  static constexpr std::string_view kMethod = "mirror.renew_lease";
+  using Reply = Renewal;
+
+  Pact pact;
+  HARBOR_FIELDS(pact);
+};
+
+// Likewise. Success means that no promotion will ever use the pact.
+struct EndPact {
+  static constexpr std::string_view kMethod = "mirror.end_pact";
+  using Reply = Empty;
+
+  Pact pact;
+  HARBOR_FIELDS(pact);
+};
+
+// Tells the witness that every log has bound the pact.
+struct ArmPact {
+  static constexpr std::string_view kMethod = "mirror.arm_pact";
+  using Reply = Empty;
+
+  Pact pact;
+  HARBOR_FIELDS(pact);
+};
+
+struct WitnessReport {
+  // A primary that has not called for this long is taken for gone. Safety does not rest on it.
+  static constexpr Duration kSilence = 2500ms;
+
+  PactLedger ledger;
+  bool hears_primary = false;
+  HARBOR_FIELDS(ledger, hears_primary);
+};
+
+// Swaps news of promotions with the witness, and may ask it for a grant.
+struct AskWitness {
+  static constexpr std::string_view kMethod = "mirror.ask_witness";
+  using Reply = WitnessReport;
+
+  Reign latest;
+  std::string leader;
+  bool is_primary = false;
+  std::optional<Pact> claim;  // The ledger shows whether it was granted.
+  bool force = false;         // Grant it even while the primary is heard.
+  HARBOR_FIELDS(latest, leader, is_primary, claim, force);
+};
+
+// Has a node pass the question on, since an operator's machine may not reach the witness.
+struct ConsultWitness {
+  static constexpr std::string_view kMethod = "node.consult_witness";
+  using Reply = WitnessReport;
+
+  WitnessEntry witness;
+  AskWitness question;
+  HARBOR_FIELDS(witness, question);
+};
+
+// Has a node of the primary end the present pact, if there is one, and drop it from the settings.
+struct LeavePact {
+  static constexpr std::string_view kMethod = "node.leave_pact";
+  using Reply = Empty;
+  HARBOR_FIELDS();
+};
+
+// Yields the microseconds that are left of another node's lease.
+struct ShareLease {
+  static constexpr std::string_view kMethod = "node.share_lease";
+  using Reply = int64_t;
+
+  Ruling pact;
+  HARBOR_FIELDS(pact);
+};
+
+template <class Request>
+Task<typename Request::Reply> CallWitness(Network& network, const WitnessEntry& witness,
+                                          const Request& request, CallOptions options = kPactCall) {
+  return network.Call(PeerAt(witness.name, witness.address), request, options);
+}
+
+}  // namespace harbor
