@@ -92,6 +92,21 @@ groups:
         annotations:
           summary: "{{ $labels.cluster }} is no longer the primary, and has not rejoined as a standby."
 
+      - alert: HarborLeaseLapsed
+        expr: sum by (cluster) (harbor_lease_lapsed) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} nodes of {{ $labels.cluster }} refuse commands for want of a lease."
+
+      - alert: HarborCannotBeFenced
+        expr: |
+          max by (cluster) (harbor_fence_ready) == 0
+          and on (cluster) harbor_cluster_witness == 1 and on (cluster) harbor_cluster_primary == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A promotion would not fence {{ $labels.cluster }}."
+
       - alert: HarborNodesDown
         expr: max by (cluster) (harbor_cluster_nodes_down) > 0
         for: 5m

@@ -104,6 +104,31 @@ tests:
           - exp_labels: {severity: critical, cluster: p}
             exp_annotations: {summary: "p is no longer the primary, and has not rejoined as a standby."}
 
+  - name: only a primary with a witness is expected to be ready for a fence
+    interval: 1m
+    input_series:
+      - {series: 'harbor_cluster_primary{cluster="p"}', values: 1x10}
+      - {series: 'harbor_cluster_witness{cluster="p"}', values: 1x10}
+      - {series: 'harbor_fence_ready{cluster="p",node="a"}', values: 1 1 0x8}
+      - {series: 'harbor_fence_ready{cluster="p",node="b"}', values: 0x10}
+      - {series: 'harbor_lease_lapsed{cluster="p",node="b"}', values: 0 0 1x8}
+      - {series: 'harbor_cluster_primary{cluster="q"}', values: 1x10}
+      - {series: 'harbor_cluster_witness{cluster="q"}', values: 0x10}
+      - {series: 'harbor_fence_ready{cluster="q",node="a"}', values: 0x10}
+    alert_rule_test:
+      - {eval_time: 6m, alertname: HarborCannotBeFenced}
+      - eval_time: 8m
+        alertname: HarborCannotBeFenced
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster: p}
+            exp_annotations: {summary: "A promotion would not fence p."}
+      - {eval_time: 1m, alertname: HarborLeaseLapsed}
+      - eval_time: 2m
+        alertname: HarborLeaseLapsed
+        exp_alerts:
+          - exp_labels: {severity: critical, cluster: p}
+            exp_annotations: {summary: "1 nodes of p refuse commands for want of a lease."}
+
   - name: stripes alert by the blocks that they can still lose
     interval: 1m
     input_series:

@@ -51,6 +51,8 @@ def test_the_debian_package_runs_the_main_job(tmp_path, start_pair):
         assert f"ExecStart=harbor {verb} -c /etc/harbor/cluster.toml %i" in unit
         # etcd's panics end with the code of a mistake in the file.
         assert ("RestartPreventExitStatus=2" in unit) == (verb == "node")
+    unit = (root / "lib/systemd/system/harbor-witness.service").read_text()
+    assert "ExecStart=harbor witness --dir /etc/harbor/witness" in unit
     run_the_main_job(start_pair(binary=root / "usr/bin/harbor"))
 
 

@@ -67,4 +67,12 @@ PairConfigs LayOutPair(const std::filesystem::path& folder, const PairShape& sha
   return pair;
 }
 
+WitnessPorts WitnessPortsOf(const PairConfigs& pair) {
+  const NodeConfig& node = pair.primary.nodes.front();
+  const EtcdMember& member = pair.primary.etcd.front();
+  const int offset = node.http_port - node.client_port;
+  return {static_cast<uint16_t>(member.port + offset),
+          static_cast<uint16_t>(member.peer_port + offset)};
+}
+
 }  // namespace harbor

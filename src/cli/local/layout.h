@@ -24,4 +24,12 @@ struct PairConfigs {
 // thousands if the blocks need them.
 PairConfigs LayOutPair(const std::filesystem::path& folder, const PairShape& shape);
 
+// A witness listens at one port, and the sites reach it over the link at another. They are those
+// of the primary's first etcd member, plus what HTTP and link ports add.
+struct WitnessPorts {
+  uint16_t own = 0;
+  uint16_t link = 0;
+};
+WitnessPorts WitnessPortsOf(const PairConfigs& pair);
+
 }  // namespace harbor

@@ -24,7 +24,7 @@ LinkShaper::LinkShaper(asio::io_context& io, LinkState& state)
       to_dr_(io, state, LinkState::kToDr),
       to_primary_(io, state, LinkState::kToPrimary) {}
 
-uint16_t LinkShaper::Relay(const Route& route) {
+uint16_t LinkShaper::Relay(const Route& route, Chooser choose) {
   tcp::acceptor acceptor(io_);
   try {
     acceptor.open(tcp::v4());
@@ -36,18 +36,20 @@ uint16_t LinkShaper::Relay(const Route& route) {
     Fail(Fault::kIo, "cannot listen on 127.0.0.1:{}, a port of the link: {}", route.port,
          error.code().message());
   }
-  Listener& listener =
-      listeners_.emplace_back(Listener{route, std::move(acceptor), asio::steady_timer(io_)});
+  Listener& listener = listeners_.emplace_back(
+      Listener{route, std::move(acceptor), asio::steady_timer(io_), std::move(choose)});
   Accept(listener);
   return listener.acceptor.local_endpoint().port();
 }
 
 void LinkShaper::Accept(Listener& listener) {
   // Callers wait in the kernel's backlog, and hear nothing.
-  if (state_.cut != 0) return AcceptLater(listener);
+  if (state_.cut != 0 && !listener.choose) return AcceptLater(listener);
   listener.acceptor.async_accept([this, &listener](error_code error, tcp::socket caller) {
     if (error) return AcceptLater(listener);
-    Connect(listener.route, std::make_shared<tcp::socket>(std::move(caller)));
+    LinkShaper& carrier =
+        listener.choose ? listener.choose(caller.remote_endpoint(error).port()) : *this;
+    carrier.Connect(listener.route, std::make_shared<tcp::socket>(std::move(caller)));
     Accept(listener);
   });
 }

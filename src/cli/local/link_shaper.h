@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <list>
 #include <span>
 
@@ -19,14 +20,18 @@ class LinkShaper {
   // Runs on `io`, which must stop before this is destroyed.
   LinkShaper(boost::asio::io_context& io, LinkState& state);
 
+  // Yields the shaper, on the same `io`, that is to carry a connection from that port.
+  using Chooser = std::function<LinkShaper&(uint16_t caller_port)>;
+
   // Returns the port. Throws kIo if it is taken.
-  uint16_t Relay(const Route& route);
+  uint16_t Relay(const Route& route, Chooser choose = {});
 
  private:
   struct Listener {
     Route route;
     boost::asio::ip::tcp::acceptor acceptor;
     boost::asio::steady_timer pause;
+    Chooser choose;
   };
 
   void Accept(Listener& listener);

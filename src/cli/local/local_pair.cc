@@ -12,6 +12,7 @@
 #include "core/system/posix_disk.h"
 #include "front/config/print.h"
 #include "front/config/tls_folder.h"
+#include "front/config/witness_folder.h"
 #include "front/server/listeners.h"
 
 namespace harbor {
@@ -21,7 +22,9 @@ namespace fs = std::filesystem;
 using Json = nlohmann::ordered_json;
 
 constexpr const char* kListFile = "processes.json";
-constexpr const char* kKindNames[] = {"etcd", "link", "node"};
+constexpr const char* kKindNames[] = {"etcd", "link", "node", "witness"};
+constexpr const char* kWitness = "witness";
+constexpr const char* kHost = "127.0.0.1";
 constexpr size_t kQuotedLogBytes = 1500;
 
 fs::path PairFolder(const fs::path& folder) {
@@ -44,6 +47,10 @@ std::map<std::string, ProcessId> ListedIds(const fs::path& folder) {
     Fail(Fault::kCorrupt, "{}: {}", file.string(), error.what());
   }
   return ids;
+}
+
+WitnessEntry WitnessOf(const PairConfigs& configs) {
+  return {kWitness, JoinAddress(kHost, WitnessPortsOf(configs).link)};
 }
 
 Json ListEntry(const LocalPair::Process& process) {
@@ -71,7 +78,11 @@ Json ListEntry(const LocalPair::Process& process) {
 
 bool LocalPair::Exists(const fs::path& folder) { return fs::exists(folder / "link" / "state"); }
 
-void LocalPair::Create(const PairConfigs& configs) {
+void LocalPair::Create(const PairConfigs& configs, bool with_witness) {
+  if (with_witness) {
+    RequireFreePort(kHost, WitnessPortsOf(configs).own, "the witness");
+    RequireFreePort(kHost, WitnessPortsOf(configs).link, "the link port of the witness");
+  }
   for (const Config* config : {&configs.primary, &configs.dr}) {
     if (fs::exists(config->path)) {
       Fail(Fault::kRefused, "{} exists, but 'harbor up' did not finish making it; use a new folder",
@@ -93,6 +104,12 @@ void LocalPair::Create(const PairConfigs& configs) {
     IssueAllCertificates(*config);
   }
   TrustEachOther(configs.primary, configs.dr);
+  if (with_witness) {
+    const fs::path folder = configs.primary.data_dir / kWitness;
+    WriteWitnessFolder(folder, WitnessOf(configs), configs.primary);
+    TrustWitness(configs.primary, kWitness, folder);
+    TrustWitness(configs.dr, kWitness, folder);
+  }
   const fs::path link_folder = configs.primary.data_dir / "link";
   fs::create_directories(link_folder);
   MapLinkState(link_folder / "state");
@@ -124,6 +141,7 @@ LocalPair::LocalPair(const fs::path& folder)
     }
   }
   processes_.push_back({"link", Kind::kLink});
+  if (HasWitness()) processes_.push_back({kWitness, Kind::kWitness});
   ReadIds();
 }
 
@@ -147,6 +165,29 @@ std::vector<LinkShaper::Route> LocalPair::LinkRoutes() const {
     }
   }
   return routes;
+}
+
+bool LocalPair::HasWitness() const { return fs::exists(folder_ / kWitness); }
+
+WitnessEntry LocalPair::LocalWitness() const { return WitnessOf(configs_); }
+
+LinkShaper::Route LocalPair::WitnessRoute() const {
+  const WitnessPorts ports = WitnessPortsOf(configs_);
+  return {ports.link, ports.own};
+}
+
+std::shared_ptr<LinkState> LocalPair::LinkToWitness(const std::string& site) const {
+  return MapLinkState(folder_ / "link" / (site + "-witness"));
+}
+
+std::vector<ProcessId> LocalPair::PresentIdsOf(const Config& cluster) const {
+  std::map<std::string, ProcessId> listed = ListedIds(folder_);
+  std::vector<ProcessId> ids;
+  ids.reserve(cluster.nodes.size());
+  for (const NodeConfig& node : cluster.nodes) {
+    ids.push_back(listed[node.name]);
+  }
+  return ids;
 }
 
 std::vector<std::string> LocalPair::Start(std::span<const std::string> names) {
@@ -184,9 +225,11 @@ bool LocalPair::IsServing(const Process& process) const {
     case Kind::kEtcd:
       return IsListening(process.cluster->Etcd(process.name).address());
     case Kind::kLink:
-      return IsListening(JoinAddress("127.0.0.1", LinkRoutes().back().port));
+      return IsListening(JoinAddress(kHost, LinkRoutes().back().port));
     case Kind::kNode:
       return IsListening(process.cluster->Node(process.name).client_address());
+    case Kind::kWitness:
+      return IsListening(JoinAddress(kHost, WitnessRoute().node_port));
   }
   return false;
 }
@@ -211,6 +254,10 @@ void LocalPair::RequireFreePorts(const Process& process) const {
 
 std::vector<std::string> LocalPair::Arguments(const Process& process) const {
   if (process.kind == Kind::kLink) return {"link", "--dir", folder_, "--serve"};
+  if (process.kind == Kind::kWitness) {
+    return {"witness", "--dir", folder_ / kWitness, "--listen",
+            JoinAddress(kHost, WitnessRoute().node_port)};
+  }
   std::vector<std::string> arguments = {kKindNames[Raw(process.kind)], "-c", process.cluster->path,
                                         process.name};
   if (process.kind == Kind::kNode) {
@@ -235,6 +282,7 @@ void LocalPair::WriteList() const {
   for (const Process& process : processes_) {
     Json entry = ListEntry(process);
     if (process.kind == Kind::kLink) entry["data_dir"] = folder_ / "link";
+    if (process.kind == Kind::kWitness) entry["data_dir"] = folder_ / kWitness;
     lines.push_back(entry.dump());
   }
   WriteWholeFile(folder_ / kListFile, fmt::format("[{}]\n", fmt::join(lines, ",\n ")));

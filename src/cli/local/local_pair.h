@@ -11,12 +11,12 @@ namespace harbor {
 // The folder of `harbor up`, and the processes that run from it.
 class LocalPair {
  public:
-  enum class Kind : uint8_t { kEtcd, kLink, kNode };
+  enum class Kind : uint8_t { kEtcd, kLink, kNode, kWitness };
 
   struct Process {
     std::string name;
     Kind kind{};
-    const Config* cluster = nullptr;  // Null for the link.
+    const Config* cluster = nullptr;  // Null for the link and the witness.
     ProcessId id;
     bool started_here = false;
     uint64_t log_start = 0;  // Where the output of its latest run begins, if started here.
@@ -24,7 +24,7 @@ class LocalPair {
 
   static bool Exists(const std::filesystem::path& folder);
   // Writes the files and certificates of a new pair, once they are known to be good.
-  static void Create(const PairConfigs& configs);
+  static void Create(const PairConfigs& configs, bool with_witness = false);
   // Kills the folder's processes, and waits for them. Works even if its TOML files are broken.
   // Returns how many were running.
   static size_t KillAll(const std::filesystem::path& folder);
@@ -40,6 +40,13 @@ class LocalPair {
   const Process& Find(std::string_view name) const;
   std::shared_ptr<LinkState> Link() const;
   std::vector<LinkShaper::Route> LinkRoutes() const;
+  bool HasWitness() const;
+  // As the primary is to record it.
+  WitnessEntry LocalWitness() const;
+  LinkShaper::Route WitnessRoute() const;
+  std::shared_ptr<LinkState> LinkToWitness(const std::string& site) const;
+  // Of a cluster's nodes, as the folder lists them now.
+  std::vector<ProcessId> PresentIdsOf(const Config& cluster) const;
 
   // Starts those that are not running, and returns their names. If a port is taken, starts none.
   std::vector<std::string> Start(std::span<const std::string> names);

@@ -83,6 +83,27 @@ void ProcessId::AwaitGone() const {
   }
 }
 
+bool AnyHasConnection(const std::vector<ProcessId>& processes, uint16_t from, uint16_t to) {
+  constexpr size_t kInodeField = 9;
+  const std::string ends = fmt::format("0100007F:{:04X} 0100007F:{:04X}", from, to);
+  std::ifstream table("/proc/net/tcp");
+  std::string line;
+  while (std::getline(table, line) && line.find(ends) == std::string::npos) {
+  }
+  if (!table) return false;
+  std::istringstream words(line);
+  const std::vector<std::string> fields(std::istream_iterator<std::string>(words), {});
+  const std::string socket = fmt::format("socket:[{}]", fields.at(kInodeField));
+  for (const ProcessId& process : processes) {
+    std::error_code gone;
+    for (std::filesystem::directory_iterator file(fmt::format("/proc/{}/fd", process.pid), gone);
+         file != std::filesystem::directory_iterator(); file.increment(gone)) {
+      if (std::filesystem::read_symlink(*file, gone) == socket) return true;
+    }
+  }
+  return false;
+}
+
 ProcessId SpawnSelf(const std::vector<std::string>& arguments, const std::filesystem::path& log) {
   std::vector<std::string> words = {std::filesystem::read_symlink("/proc/self/exe")};
   words.insert(words.end(), arguments.begin(), arguments.end());

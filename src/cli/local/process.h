@@ -23,6 +23,9 @@ struct ProcessId {
   void AwaitGone() const;
 };
 
+// Whether one of these has the calling end of a TCP connection between those ports of 127.0.0.1.
+bool AnyHasConnection(const std::vector<ProcessId>& processes, uint16_t from, uint16_t to);
+
 // Starts this program again with `arguments`, detached, with its output appended to `log`.
 ProcessId SpawnSelf(const std::vector<std::string>& arguments, const std::filesystem::path& log);
 

@@ -49,8 +49,11 @@ class CertsTrust : public Verb {
     auto* receive_only =
         app.add_flag("--receive-only", receive_only_,
                      "It may be shipped to, but may neither ship to this cluster nor depose it");
-    app.add_flag("--may-lead", may_lead_, "It may do both, even if it gets only some keys")
-        ->excludes(receive_only);
+    auto* may_lead =
+        app.add_flag("--may-lead", may_lead_, "It may do both, even if it gets only some keys")
+            ->excludes(receive_only);
+    app.add_flag("--witness", witness_, "It is a witness, and no cluster")
+        ->excludes(receive_only, may_lead);
   }
 
   int Run() override {
@@ -58,6 +61,11 @@ class CertsTrust : public Verb {
     TrustPeer(config, ParseName(peer_), authority_);
     if (receive_only_) SetRight(config, peer_, PeerRight::kReceive);
     if (may_lead_) SetRight(config, peer_, PeerRight::kLead);
+    if (witness_) {
+      SetRight(config, peer_, PeerRight::kWitness);
+      fmt::print("{} trusts {} as a witness.\n", config.name(), peer_);
+      return kExitSuccess;
+    }
     fmt::print("{0} trusts {1} {2}. {1} must trust {0} too.\n", config.name(), peer_,
                OnlyReceives(*RightOf(config, peer_)) ? "only to receive" : "for shipping");
     return kExitSuccess;
@@ -69,6 +77,7 @@ class CertsTrust : public Verb {
   std::string authority_;
   bool receive_only_ = false;
   bool may_lead_ = false;
+  bool witness_ = false;
 };
 
 class CertsExport : public Verb {

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "cli/local/local_pair.h"
+#include "cli/local/witness_links.h"
 #include "cli/verbs/verb.h"
 
 namespace harbor {
@@ -71,6 +72,9 @@ class Link : public Verb {
         ->check(CLI::IsMember({"dr", "primary"}))
         ->needs(cut);
     actions.add_flag("--heal", heal_, "End a cut")->excludes("--cut");
+    actions.add_option("--isolate", isolated_, "Cut one site off from both others")
+        ->check(CLI::IsMember({"primary", "dr", "witness"}))
+        ->excludes("--cut", "--heal");
     actions.add_option("--mbit", mbit_, "One cap over all connections, each way; 0 is none")
         ->check(InRange(0.0, 1e6));
     actions.add_option("--rtt-ms", round_trip_ms_, "The round trip")->check(InRange(0, 10'000));
@@ -89,7 +93,7 @@ class Link : public Verb {
   int Run() override {
     const LocalPair pair(folder_);
     const std::shared_ptr<LinkState> link = pair.Link();
-    if (cut_ || heal_) CutOrHeal(pair, *link);
+    if (cut_ || heal_ || !isolated_.empty()) CutOrHeal(pair, *link);
     if (mbit_) link->SetMbit(*mbit_);
     if (round_trip_ms_) link->round_trip_us = *round_trip_ms_ * 1000;
     if (!slow_node_.empty()) SlowPath(pair, *link);
@@ -119,12 +123,18 @@ class Link : public Verb {
 
   // Each cut replaces the last.
   void CutOrHeal(const LocalPair& pair, LinkState& link) const {
+    if (isolated_ == "witness" && !pair.HasWitness())
+      Fail(Fault::kInvalid, "{} has no witness", folder_);
     const bool is_partial = !cut_node_.empty() || !cut_toward_.empty();
     link.cut_node_port =
         cut_node_.empty() ? 0 : FindNode(pair, cut_node_).cluster->Node(cut_node_).port;
     link.cut_directions[LinkState::kToDr] = is_partial && cut_toward_ != "primary" ? 1 : 0;
     link.cut_directions[LinkState::kToPrimary] = is_partial && cut_toward_ != "dr" ? 1 : 0;
-    link.cut = cut_ && !is_partial ? 1 : 0;
+    link.cut = (cut_ && !is_partial) || isolated_ == "primary" || isolated_ == "dr" ? 1 : 0;
+    if (!pair.HasWitness()) return;
+    for (const char* site : {"primary", "dr"}) {
+      pair.LinkToWitness(site)->cut = isolated_ == site || isolated_ == "witness" ? 1 : 0;
+    }
   }
 
   void SlowPath(const LocalPair& pair, LinkState& link) const {
@@ -141,6 +151,7 @@ class Link : public Verb {
     for (const LinkShaper::Route& route : pair.LinkRoutes()) {
       shaper.Relay(route);
     }
+    if (pair.HasWitness()) std::thread(ServeWitnessLinks, std::cref(pair)).detach();
     io.run();
   }
 
@@ -151,6 +162,7 @@ class Link : public Verb {
   bool serve_ = false;
   std::string cut_node_;
   std::string cut_toward_;
+  std::string isolated_;
   std::string slow_node_;
   uint64_t slow_ms_ = 200;
   std::optional<double> mbit_;

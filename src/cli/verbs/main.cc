@@ -24,11 +24,13 @@ void AddExample(CLI::App& command, const std::string& example) {
   command.footer("Example:\n" + Indented(example));
 }
 
-// A group such as "peer" is made by its first verb, and lists them all.
+// A group such as "peer" is made by its first verb, and lists them all. One that is also a verb,
+// such as "witness", says so itself.
 CLI::App& AddCommand(CLI::App& app, std::map<std::string, CLI::App*>& groups,
                      const VerbHelp& help) {
   const size_t space = help.name.find(' ');
-  if (space == std::string::npos) return *app.add_subcommand(help.name, help.summary);
+  if (space == std::string::npos)
+    return *(groups[help.name] = app.add_subcommand(help.name, help.summary));
 
   const std::string group_name = help.name.substr(0, space);
   const std::string word = help.name.substr(space + 1);
@@ -36,7 +38,7 @@ CLI::App& AddCommand(CLI::App& app, std::map<std::string, CLI::App*>& groups,
   if (group == nullptr) {
     group = app.add_subcommand(group_name, group_name + " " + word)->require_subcommand(1);
     AddExample(*group, help.example);
-  } else {
+  } else if (group->get_require_subcommand_min() > 0) {
     group->description(group->get_description() + " | " + word);
   }
   return *group->add_subcommand(word, help.summary);
@@ -74,7 +76,8 @@ int Main(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? kExitSuccess : kExitUsage;
   }
-  for (size_t i = 0; i < commands.size(); ++i) {
+  // From the end, since a group's verbs follow its own.
+  for (size_t i = commands.size(); i-- > 0;) {
     if (commands[i]->parsed())
       return RunVerb(KnownVerbs()[i], InvocationOf(*commands[i], {argv + 1, argv + argc}));
   }

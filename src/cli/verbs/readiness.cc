@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "cli/operate/witness.h"
 #include "cli/verbs/admin.h"
 #include "cluster/members/placement/landing_streams.h"
 #include "node/messages/status_messages.h"
@@ -104,6 +105,20 @@ Task<std::string> AwaitLogs(Admin& admin, Wait& wait, std::optional<Duration> mi
   }
 }
 
+Task<> AwaitFence(Admin& admin, Wait& wait) {
+  std::vector<Member> nodes;
+  for (const auto& [id, member] : admin.view().members) {
+    nodes.push_back(member);
+  }
+  for (std::string obstacle;; co_await wait.Pause("a pact with the witness: " + obstacle)) {
+    for (auto& status : co_await admin.site().CallEach(nodes, GetNodeStatus{})) {
+      if (!status.ok() || !status->fence || !status->fence->obstacle) continue;
+      obstacle = *status->fence->obstacle;
+      if (obstacle.empty()) co_return;
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> AwaitEtcd(const LocalPair& pair) {
@@ -133,6 +148,14 @@ std::string AwaitServing(const LocalPair& pair, std::span<const std::string> nod
   const std::string in_dr = dr.Run(AwaitLogs(dr, wait, grace));
   const std::string in_primary = primary.Run(AwaitLogs(primary, wait, grace));
   return in_primary.empty() ? in_dr : in_primary;
+}
+
+void AddAndAwaitWitness(const LocalPair& pair) {
+  Admin primary(pair.configs().primary.path);
+  const WitnessEntry witness = pair.LocalWitness();
+  primary.Run(SetWitness(primary.site(), {witness.name, witness.address}));
+  Wait wait(pair);
+  primary.Run(AwaitFence(primary, wait));
 }
 
 }  // namespace harbor

@@ -14,4 +14,7 @@ std::vector<std::string> AwaitEtcd(const LocalPair& pair);
 // only briefly; the result says what was still missing, or is empty.
 std::string AwaitServing(const LocalPair& pair, std::span<const std::string> nodes, bool fresh);
 
+// Records the pair's witness at the primary, and waits until a promotion would fence that.
+void AddAndAwaitWitness(const LocalPair& pair);
+
 }  // namespace harbor

@@ -33,6 +33,7 @@ class Up : public Verb {
     app.add_option("--base-port", shape_.base_port, "The first client port")
         ->check(InRange(1, 65535))
         ->capture_default_str();
+    app.add_flag("--witness", with_witness_, "Run a witness too, so that a promotion fences");
     app.add_option("--set", settings_,
                    "A setting for both files, or for one as in dr:repair.delay=5s; repeatable")
         ->type_name("KEY=VALUE");
@@ -56,7 +57,9 @@ class Up : public Verb {
         std::erase(nodes, evicted);
       }
       pair.Start(nodes);
-      Report(pair, AwaitServing(pair, nodes, fresh));
+      const std::string missing = AwaitServing(pair, nodes, fresh);
+      if (fresh && with_witness_) AddAndAwaitWitness(pair);
+      Report(pair, missing);
     } catch (const Error&) {
       if (fresh) LocalPair::KillAll(folder_);
       throw;
@@ -68,11 +71,16 @@ class Up : public Verb {
   void Create() const {
     PairConfigs configs = LayOutPair(fs::weakly_canonical(fs::absolute(folder_)), shape_);
     ApplySettings(configs);
-    LocalPair::Create(configs);
+    LocalPair::Create(configs, with_witness_);
   }
 
   void Amend() const {
-    PairConfigs configs = LocalPair(folder_).configs();
+    const LocalPair pair(folder_);
+    if (with_witness_ && !pair.HasWitness()) {
+      Fail(Fault::kInvalid,
+           "{} exists without a witness; leave the option out, or use a new folder", folder_);
+    }
+    PairConfigs configs = pair.configs();
     RequireSame(*primary_, shape_.primary_nodes, configs.primary.nodes.size());
     RequireSame(*dr_, shape_.dr_nodes, configs.dr.nodes.size());
     RequireSame(*logs_, shape_.logs, configs.primary.core.initial.logs);
@@ -109,6 +117,7 @@ class Up : public Verb {
                  node.http_address(), (fs::path(folder_) / config->path.filename()).string());
     }
     fmt::print("link     {}\n", pair.Link()->Describe());
+    if (pair.HasWitness()) fmt::print("witness  {}\n", pair.LocalWitness().address);
     if (!missing.empty()) fmt::print("Still waiting for {}\n", missing);
   }
 
@@ -116,6 +125,7 @@ class Up : public Verb {
   PairShape shape_;
   uint64_t round_trip_ms_ = 40;
   double mbit_ = 1000;
+  bool with_witness_ = false;
   std::vector<std::string> settings_;
   CLI::Option* primary_ = nullptr;
   CLI::Option* dr_ = nullptr;

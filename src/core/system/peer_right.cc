@@ -7,6 +7,7 @@ namespace {
 
 // If a file has several, the first of these counts.
 constexpr auto kMarks = std::to_array<std::pair<PeerRight, std::string_view>>({
+    {PeerRight::kWitness, "# harbor: witness"},
     {PeerRight::kReceive, "# harbor: receive-only"},
     {PeerRight::kFiltered, "# harbor: filtered"},
     {PeerRight::kLead, "# harbor: may-lead"},

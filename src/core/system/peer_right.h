@@ -12,10 +12,12 @@ enum class PeerRight : uint8_t {
   // An operator chose these, so no change of a filter alters them.
   kLead,
   kReceive,
+  kWitness,  // It is no cluster, and calls nobody.
 };
 
 constexpr bool OnlyReceives(PeerRight right) {
-  return right == PeerRight::kFiltered || right == PeerRight::kReceive;
+  return right == PeerRight::kFiltered || right == PeerRight::kReceive ||
+         right == PeerRight::kWitness;
 }
 
 PeerRight RightIn(BytesView pem);

@@ -149,7 +149,10 @@ void TrustEachOther(const Config& one, const Config& other) {
 }
 
 std::vector<std::string> TrustedClusters(const Config& config) {
-  return CertificatesIn(config.tls_dir / "peers");
+  std::vector<std::string> names = CertificatesIn(config.tls_dir / "peers");
+  std::erase_if(names,
+                [&](const auto& name) { return RightOf(config, name) == PeerRight::kWitness; });
+  return names;
 }
 
 void ExportForHost(const Config& config, const std::string& host, const fs::path& folder) {

@@ -39,7 +39,7 @@ void TrustEachOther(const Config& one, const Config& other);
 // Nothing if it is not trusted.
 std::optional<PeerRight> RightOf(const Config& config, const std::string& peer);
 void SetRight(const Config& config, const std::string& peer, PeerRight right);
-// The names in `peers/`, in order.
+// The names in `peers/`, in order, but for a witness's.
 std::vector<std::string> TrustedClusters(const Config& config);
 
 // Writes `folder`/cluster.toml, and a TLS folder with only what the processes on `host` need.

@@ -7,6 +7,7 @@
 #include "cluster/members/site/founders.h"
 #include "front/status/clock_advice.h"
 #include "front/status/etcd_advice.h"
+#include "front/status/fence_report.h"
 #include "front/status/link_advice.h"
 #include "front/status/role_advice.h"
 #include "front/status/words.h"
@@ -519,6 +520,7 @@ std::vector<Advice> Advise(const Report& report) {
   AdviceList advice;
   AdviseOnFounders(report, advice);
   AdviseOnRole(report, advice);
+  advice.splice(advice.end(), AdviseOnWitness(report));
   AdviseOnStripes(report, advice);
   AdviseOnNodes(report, advice);
   AdviseOnPowerCuts(report, advice);

@@ -11,6 +11,7 @@ using Json = nlohmann::ordered_json;
 
 Json ToJson(const BackupReport& backup);
 Json ToJson(const DetourStatus& detour);
+Json ToJson(const WitnessReading& witness);
 Json ToJson(const NodeReport& node);
 Json ToJson(const LogPeerReport& peer);
 Json ToJson(const OpenGaps& gaps);
@@ -148,6 +149,11 @@ Json ToJson(const RepairReport& repair) {
 
 Json ToJson(const BackupReport& backup) { return {FIELD(backup, time_ms), FIELD(backup, age_ms)}; }
 
+Json ToJson(const WitnessReading& witness) {
+  return {FIELD(witness, address), FIELD(witness, heir), FIELD(witness, fenced),
+          FIELD(witness, reason), FIELD(witness, nodes_without_lease)};
+}
+
 Json ToJson(const HistoryReport& history) {
   return {FIELD(history, keep_ms),   FIELD(history, floor_ms), FIELD(history, since_ms),
           FIELD(history, reach_ms),  FIELD(history, bytes),    FIELD(history, disk_bytes),
@@ -176,6 +182,7 @@ std::string ReportJson(const Report& report) {
                      FIELD(report, entries_per_second),
                      FIELD(report, peers),
                      FIELD(report, source),
+                     FIELD(report, witness),
                      FIELD(report, stripes),
                      FIELD(report, repair),
                      FIELD(report, storage),

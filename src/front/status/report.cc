@@ -11,6 +11,7 @@
 #include "cluster/members/site/founders.h"
 #include "cluster/members/site/other_copies.h"
 #include "front/status/advice.h"
+#include "front/status/fence_report.h"
 #include "node/branches/branch_shedding.h"
 
 namespace harbor {
@@ -471,6 +472,7 @@ Report BuildReport(const Survey& survey) {
     report.source->is_set_aside = own == nullptr || !own->since;
   }
 
+  report.witness = ReportWitness(survey);
   report.complete_through_ms = CompleteThrough(report.logs);
   report.entries_per_second = SumRate(survey, &Rates::entries);
   report.stripes = ReportStripes(survey, claims);

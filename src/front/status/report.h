@@ -160,6 +160,14 @@ struct BackupReport {
   std::optional<int64_t> age_ms;
 };
 
+struct WitnessReading {
+  Address address;
+  std::string heir;
+  std::optional<bool> fenced;  // Whether a promotion of the heir would fence the primary now.
+  std::optional<std::string> reason;  // If not.
+  size_t nodes_without_lease = 0;
+};
+
 enum class Severity : uint8_t { kCritical, kWarning, kNote };
 
 struct Advice {
@@ -186,6 +194,7 @@ struct Report {
   std::map<std::string, PeerReport> peers;
   std::optional<std::string> other_copies;  // What a primary may do in place of accepting a loss.
   std::optional<SourceReport> source;
+  std::optional<WitnessReading> witness;
   StripeReport stripes;
   RepairReport repair;
   StorageReport storage;

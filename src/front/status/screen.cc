@@ -5,6 +5,7 @@
 #include <ranges>
 #include <sstream>
 
+#include "front/status/fence_report.h"
 #include "front/status/words.h"
 
 namespace harbor {
@@ -243,6 +244,7 @@ std::string ReportScreen(const Report& report, bool color) {
              fmt::format("{} ({}, {}) at {}", report.cluster, NameOf(report.role.shown()),
                          NameOf(report.code), TimeText(report.time_ms)));
   ShowMirror(report, screen);
+  if (report.witness) screen.Row("Witness", WitnessText(*report.witness));
   screen.Gap();
   ShowNodes(report, screen);
   ShowLogs(report, screen);

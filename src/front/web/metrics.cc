@@ -74,6 +74,8 @@ void AddCluster(const Series& node, const View& view) {
              "Whether the cluster is the primary.");
   node.Gauge("harbor_cluster_deposed", settings.role == Role::kDeposed,
              "Whether the cluster was the primary and has been replaced.");
+  node.Gauge("harbor_cluster_witness", settings.witness.has_value(),
+             "Whether the cluster has a witness.");
   node.Gauge("harbor_cluster_logs", settings.logs, "Logs in the cluster.");
   node.Gauge("harbor_cluster_data_blocks", settings.code.k, "Blocks needed to read a stripe.");
   node.Gauge("harbor_cluster_parity_blocks", settings.code.m, "Blocks that a stripe may lose.");
@@ -90,6 +92,11 @@ void AddNode(const Series& node, const NodeFigures& figures) {
   node.Gauge("harbor_disk_free_bytes", status.free_bytes, "Disk space left for blocks.");
   node.Gauge("harbor_disk_full", self != nullptr && self->Full(),
              "Whether only the reserve is left.");
+  const FenceStatus fence = status.fence.value_or(FenceStatus{});
+  node.Gauge("harbor_lease_lapsed", fence.lacks_lease,
+             "Whether this node refuses commands for want of a lease.");
+  node.Gauge("harbor_fence_ready", fence.obstacle == "",
+             "Whether this node is in charge, and finds that a promotion would fence the primary.");
   const auto shunned_for = [self](Symptom symptom) {
     return self != nullptr && self->slow && self->symptom == symptom;
   };
