@@ -45,6 +45,8 @@
  *   SPENT_BILLED      it calls its grant spent then (with STOPS)
  *   READ_BILLED       it answers a read then
  *   REST_BILLED       it gives that batch up, and goes on serving reads (with STOPS)
+ *   REPLACE_BILLED    it gives that batch up, and stores another in its place
+ *   COMPARE_SHOWN     it leaves that batch out of the end that it compares with a peer's
  *
  * Assumed, since takeover.pml checks it: a log or a stream is a register that only its newest owner can
  * write, and a proof of ownership succeeds only for that owner.
@@ -329,6 +331,11 @@ inline MakeGrant(o, set) {
 #else
 #define AfterStop(o) (billed[o] -> Closed : Reading)
 #endif
+#ifdef COMPARE_SHOWN
+#define ComparedEnd(o) shown[o]
+#else
+#define ComparedEnd(o) (shown[o] + billed[o])
+#endif
 #ifdef LATE_RECEIPT
 #define Counted(o) (grants > 0 && maker[grants] == (o) -> grants : 0)
 #else
@@ -348,6 +355,15 @@ proctype Owner(byte o) {
          Require(peer_not_ahead, reported || shipped[i] == 0 || i < shown[o])
        }
        i = 0 }
+#ifdef WAYBILLS
+  :: d_step { (doing[o] == Writing || doing[o] == Reading) && o == owner -> /* a peer tells its end */
+       for (i : 0 .. POSITIONS - 1) { Require(peer_not_ahead, reported || shipped[i] == 0 || i < ComparedEnd(o)) }
+       i = 0 }
+#endif
+#ifdef REPLACE_BILLED
+  :: d_step { billed[o] && o == owner && stored == shown[o] -> /* No owner has this number. */
+       log[stored] = OWNERS + 1; stored++; shown[o]++; busy[o] = false; billed[o] = false }
+#endif
 
   :: d_step { MayGrant(o) -> MakeGrant(o, Bit(STREAMS) - 1) }
   :: d_step { MayGrant(o) && grants > 0 -> MakeGrant(o, Bit(STREAMS - 1)) }

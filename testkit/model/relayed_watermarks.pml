@@ -3,26 +3,28 @@
  *
  * One log of POSITIONS entries is shipped to one standby. The owner and its site's landers ship any entry under any
  * grant that the owner has heard of, so ranges overlap and come in any order. The standby revokes its grant at any
- * step, also with a gap, and makes another; after the last it is as if promoted. With LOSS, its streams lose what
+ * step, also with a gap, and makes another. With LOSS, its streams lose what
  * they held. Any receipt may be delayed for ever, or repeated. So may one message of each other kind,
  * while later ones pass it.
  *
  * A receipt of the standby's lander names its grant, and reaches the owner and a relay. The owner also tells the
- * relay its watermark, with the grant that it then knew: the base. The relay joins receipts of that grant onto the
- * base, and answers with the result and the grant. The owner may adopt such an answer. Either node restarts at any step.
+ * relay its watermark, with the period that it then knew: the base. The relay ignores a base of an earlier period than
+ * it has. It joins receipts of that period onto the base, and answers with the result and the period. The owner may
+ * adopt such an answer. Either node restarts at any step.
  *
  * A period is a grant (odd) or the time between two (even). Every answer of the sink names its period.
  *
  * The invariants:
  *   true_watermark   The standby has all that the owner's watermark covers, so the owner may trim to it and confirm
  *                    a write by it. That holds again as soon as the owner has heard of a loss.
- *   true_answer      The standby has all that the relay answers for, unless its base is from before a loss. Only
- *                    time ends such an answer, so it must lapse.
+ *   true_answer      The standby has all that the relay answers for, unless it has had only bases from before a
+ *                    loss since it started. Only time ends such an answer, so it must lapse.
  *
  * Each of these weakenings must fail:
  *   ANY_RECEIPT      the relay joins receipts of any grant
  *   KEEP_RANGES      it keeps the ranges beyond a gap when its base changes grant
- *   JOIN_ON_BEST     it joins onto the highest base that it has had, of whichever grant
+ *   JOIN_ON_BEST     it joins onto the highest base that it has had, of whichever grant (with LOSS)
+ *   OLD_BASE         it goes back to a late base of an earlier period (with LOSS)
  *   NO_BASE          after a restart, it takes its first receipt for a watermark
  *   OLD_PERIOD       the owner goes back to the grant of a late answer of the sink
  *   ADOPT_ANY        the owner, or its heir, adopts an answer of a grant other than its present one (with LOSS)
@@ -30,6 +32,7 @@
  *
  * Assumed, since landing.pml and lost_stream.pml check it: a revocation stores all that was confirmed and follows
  * without a gap, nothing is confirmed under a grant after that, and a loss ends the grant.
+ * Assumed, and checked nowhere: periods can be ordered, and neither site goes back or changes its role.
  */
 
 #ifndef POSITIONS
@@ -56,12 +59,13 @@ byte heard_of; /* the grants that any owner has known */
 /* The owner's memory, and the relay's. */
 byte known, watermark, beyond;
 byte base_of, through, ranges;
+bool was_told; /* whether the relay has had a base from after a loss */
 
 bool true_watermark, true_answer;
 inline Require(property, holds) { property = (holds); assert(property); property = false }
 inline Check() {
   Require(true_watermark, watermark <= Held || (known != 0 && known <= lost_in));
-  Require(true_answer, through <= Held || base_of <= lost_in && lost_in != 0)
+  Require(true_answer, through <= Held || (lost_in != 0 && !was_told))
 }
 
 active proctype Standby() {
@@ -80,6 +84,13 @@ active proctype Standby() {
 #define Heeds(g) true
 #else
 #define Heeds(g) ((g) >= known)
+#endif
+/* Between grants a base joins nothing, so it matters only as news of a loss. */
+#define SendsBase (IsGrant(known) || (lost_in != 0 && known == lost_in + 1))
+#ifdef OLD_BASE
+#define IsNews(g) true
+#else
+#define IsNews(g) ((g) >= base_of)
 #endif
 #ifdef ADOPT_ANY
 #define Adopts(g) true
@@ -105,6 +116,7 @@ inline HearBase(g, w) {
 #ifndef JOIN_ON_BEST
   through = (g == base_of -> through : 0);
 #endif
+  was_told = was_told || (lost_in != 0 && g > lost_in);
   base_of = g; through = Joined(through, ranges | Below(w)); Check()
 }
 
@@ -116,14 +128,14 @@ active proctype Nodes() {
   do
   :: d_step { HearSink(period, Held) }
   :: d_step { sink_period != 0 -> HearSink(sink_period, sink_mark) }
-  :: d_step { IsGrant(known) -> HearBase(known, watermark) }
-  :: d_step { IsGrant(known) -> base_period = known; base_mark = watermark }
-  :: d_step { base_period != 0 -> HearBase(base_period, base_mark) }
+  :: d_step { SendsBase && IsNews(known) -> HearBase(known, watermark) }
+  :: d_step { SendsBase -> base_period = known; base_mark = watermark }
+  :: d_step { base_period != 0 && IsNews(base_period) -> HearBase(base_period, base_mark) }
   :: d_step { base_of != 0 -> HearAnswer(base_of, through) }
   :: d_step { base_of != 0 -> answer_period = base_of; answer_mark = through }
   :: d_step { answer_period != 0 -> HearAnswer(answer_period, answer_mark) }
   :: d_step { known = 0; watermark = 0; beyond = 0 }
-  :: d_step { base_of = 0; through = 0; ranges = 0 }
+  :: d_step { base_of = 0; through = 0; ranges = 0; was_told = false }
   od
 }
 

@@ -6,9 +6,10 @@
  *   take   in the child, which serves it from then on.
  *   drop   in the parent, which may then forget the slot's rows.
  *   end    in the parent, instead of take, by a new reign. The parent has the slot again.
- * The two logs ship apart, so either may be ahead on a standby. Any standby is promoted at any step, up to REIGNS
- * reigns, and each of its logs binds that later. Former primaries go on writing and shipping until they rejoin.
- * With CUT, the first promotion may be a consistent one.
+ * The two logs ship apart, so either may be ahead on a standby. Any standby or former primary is promoted at any step,
+ * up to REIGNS reigns, and each of its logs binds that later. Former primaries go on writing and shipping until they
+ * rejoin. With CUT, the first promotion may be a consistent one, to any complete time. With PROGRESS, only a site that
+ * has forked rejoins, so every run ends.
  *
  * One rule orders the two logs on every site: a log stores take, drop or end only once the other log there has said
  * that it has give, has take, or is ended. Both first bind the asker's reign. Such entries pass no lander, which
@@ -18,8 +19,10 @@
  *   one_owner       No site serves the slot from both logs. A primary whose logs have settled serves it from one.
  *   nothing_lost    The log that serves the slot has every write that its site acknowledged or confirmed, unless an
  *                   operator had the site go back.
- *   all_exported    Every write is on some site or in an export.
+ *   all_exported    A site that goes back exports each of its writes that the primary lacks.
+ *   exported_once   It exports none that the primary has, which a replay would apply twice.
  *   consistent_cut  A consistent promotion keeps no write that came after one that it drops.
+ *   no_stall        When nothing more can happen, every site has the primary's logs and serves the slot (with PROGRESS).
  *
  * Each of these weakenings must fail:
  *   TAKE_UNASKED      a standby's child stores take though its parent lacks give
@@ -32,6 +35,9 @@
  *   FORGET_AT_GIVE    a parent forgets the rows at give
  *   NO_END            a new reign leaves a handover as it finds it
  *   EXPORT_PARENT     a rejoin exports only what the parent drops
+ *   EXPORT_CHILD      it exports all of a child that the primary has ended, and not only what follows take
+ *   NO_REMAKE         a site never makes again a child that it has ended (with PROGRESS and REIGNS=3)
+ *   DROP_STAMPED_EARLY  the parent's clock gives drop an earlier time than take has (with CUT)
  *   CUT_PAST_GIVE     a child that lacks take does not hold back the site's complete time (with CUT)
  *
  * Assumed, since other models check it: a log is a durable register, whoever owns it and wherever its entries land.
@@ -64,7 +70,7 @@ mtype state[SITES] = Unmade;                        /* of the child */
 byte leads[SITES];                                  /* the reign in which it was promoted */
 byte parent_in[SITES] = 1, child_in[SITES] = 1;     /* the reigns that its logs have bound */
 byte may_take[SITES], may_drop[SITES], may_end[SITES]; /* the reigns for which the other log has answered */
-short claimed[SITES], exported;
+short claimed[SITES];
 
 #define ParentLeads(s) (leads[s] == parent_in[s])
 #define ChildLeads(s)  (leads[s] == child_in[s])
@@ -89,9 +95,9 @@ short claimed[SITES], exported;
 #endif
 #define HasSettled(s) (ParentLeads(s) && ChildLeads(s) && !MustEnd(s))
 
-short set, cut;
+short set, cut, had, exported;
 byte i;
-bool one_owner, nothing_lost, all_exported, consistent_cut;
+bool one_owner, nothing_lost, all_exported, exported_once, consistent_cut, no_stall;
 #define Require(property, holds) property = (holds); assert(property); property = false
 
 inline Check(s) {
@@ -104,22 +110,24 @@ inline Log(log, kind) { log = log | now; kind = kind | now; now = now << 1 }
 inline Write(into) { claimed[s] = claimed[s] | now; written++; Log(into, writes); Check(s) }
 inline EndChild(s, reign) { state[s] = Ended; child[s] = 0; child_in[s] = reign }
 
-#ifdef EXPORT_PARENT
-#define Dropped(s, kept_parent, kept_child) (parent[s] & ~(kept_parent))
+#if defined(EXPORT_PARENT)
+#define ChildExports(s) 0
+#elif defined(EXPORT_CHILD)
+#define ChildExports(s) child[s]
 #else
-#define Dropped(s, kept_parent, kept_child) (parent[s] & ~(kept_parent) | (ChildServes(s) -> child[s] & ~(kept_child) : 0))
+#define ChildExports(s) (child[s] & ~(takes - 1))
 #endif
 
 /* Keeps `set` of the parent, and `cut` of the child. */
-inline GoBack(s) {
-  exported = exported | writes & Dropped(s, set, cut);
-  parent[s] = set; child[s] = cut;
-  state[s] = (Has(cut, split) -> state[s] : Unmade); child[s] = (Has(cut, split) -> cut : 0);
-  claimed[s] = claimed[s] & Rows(s); may_take[s] = 0; may_drop[s] = 0; may_end[s] = 0;
-  set = exported;
-  for (i : 0 .. SITES - 1) { set = set | Rows(i) }
-  Require(all_exported, Within(writes, set));
-  set = 0; cut = 0; i = 0
+inline GoBack(site, primary) {
+  had = Rows(site);
+  exported = writes & (parent[site] & ~set | (ChildServes(site) -> ChildExports(site) & ~cut : 0));
+  parent[site] = set; child[site] = cut;
+  state[site] = (Has(cut, split) -> state[site] : Unmade); child[site] = (Has(cut, split) -> cut : 0);
+  claimed[site] = claimed[site] & Rows(site); may_take[site] = 0; may_drop[site] = 0; may_end[site] = 0;
+  Require(all_exported, Within(had, Rows(primary) | exported));
+  Require(exported_once, !Has(exported, Rows(primary)));
+  set = 0; cut = 0; had = 0; exported = 0
 }
 
 /* All of the primary's entries before the first that this log lacks. */
@@ -128,6 +136,13 @@ inline GoBack(s) {
 #define ChildComplete(s) (ChildServes(s) -> CompleteIn(child[s], child[0]) : -1)
 #else
 #define ChildComplete(s) (ChildServes(s) -> CompleteIn(child[s], child[0]) : (Has(parent[s], gives) -> 2 * gives - 1 : -1))
+#endif
+
+/* What a consistent promotion keeps of the parent. */
+#ifdef DROP_STAMPED_EARLY
+#define ParentUntil(time) ((time) | (Has(time, gives) -> drops : 0))
+#else
+#define ParentUntil(time) (time)
 #endif
 
 proctype Site(byte s) {
@@ -148,24 +163,29 @@ proctype Site(byte s) {
   :: d_step { ParentLeads(s) && leads[s] == split_in && !gives -> Log(parent[s], gives); Check(s) }
   :: d_step { ChildLeads(s) && leads[s] == split_in && Has(child[s], gives) && !takes -> Log(child[s], takes); Check(s) }
   :: d_step { ParentLeads(s) && may_drop[s] == leads[s] && !Has(parent[s], drops) -> Log(parent[s], drops); Check(s) }
-  :: d_step { ParentLeads(s) && ChildServes(s) && child_in[s] == leads[s] -> may_drop[s] = leads[s] }
+  :: d_step { ParentLeads(s) && ChildServes(s) && child_in[s] == leads[s] && may_drop[s] != leads[s] ->
+       may_drop[s] = leads[s] }
 
   /* As a new primary. */
-  :: d_step { !leads[s] && reigns < REIGNS -> reigns++; leads[s] = reigns }
+  :: d_step { leads[s] < reigns && reigns < REIGNS -> reigns++; leads[s] = reigns }
 #ifdef CUT
-  :: d_step { !leads[s] && reigns == 1 -> reigns++; leads[s] = reigns; parent_in[s] = reigns; child_in[s] = reigns;
-       cut = CompleteIn(parent[s], parent[0]) & ChildComplete(s);
-       set = parent[s] & cut; cut = child[s] & cut; GoBack(s);
+  :: atomic { !leads[s] && reigns == 1 ->
+     cut = now - 1;
+     do :: cut != 0 -> cut = cut >> 1 :: break od;
+     d_step { reigns++; leads[s] = reigns; parent_in[s] = reigns; child_in[s] = reigns;
+       cut = cut & CompleteIn(parent[s], parent[0]) & ChildComplete(s);
+       set = parent[s] & ParentUntil(cut); cut = child[s] & cut; GoBack(s, s);
        set = Rows(s) | parent[s] & others;
        Require(consistent_cut, Within(writes | others, set) || Next(set, writes | others) > set);
-       set = 0; Check(s) }
+       set = 0; Check(s) } }
 #endif
   :: d_step { leads[s] > parent_in[s] -> parent_in[s] = leads[s]; Check(s) }
   :: d_step { leads[s] > child_in[s] -> child_in[s] = leads[s]; Check(s) }
 #ifdef END_UNFENCED
   :: d_step { ParentLeads(s) && MustEnd(s) -> may_end[s] = leads[s] }
 #else
-  :: d_step { ParentLeads(s) && MustEnd(s) && child_in[s] <= leads[s] -> EndChild(s, leads[s]); may_end[s] = leads[s] }
+  :: d_step { ParentLeads(s) && MustEnd(s) && child_in[s] <= leads[s] && may_end[s] != leads[s] ->
+       EndChild(s, leads[s]); may_end[s] = leads[s] }
 #endif
   :: d_step { ParentLeads(s) && may_end[s] == leads[s] && !Has(parent[s], ends) -> Log(parent[s], ends); Check(s) }
   od
@@ -196,6 +216,13 @@ proctype Site(byte s) {
 #define ShipsParent (ParentLeads(s) && parent_in[t] <= leads[s] && CanGoOn(parent[t], parent[s]))
 #define ShipsChild  (ChildLeads(s) && child_in[t] <= leads[s] && state[t] == Live && CanGoOn(child[t], child[s]))
 
+#ifdef PROGRESS
+#define HasForked(log, source) ((log) != (source) && !CanGoOn(log, source))
+#define MayRejoin (HasForked(parent[t], parent[s]) || (ChildServes(t) && HasForked(child[t], child[s])))
+#else
+#define MayRejoin true
+#endif
+
 /* What passes from site s to site t. A log that has not bound its site's promotion still takes what is in flight. */
 proctype Link(byte s; byte t) {
   do
@@ -208,23 +235,27 @@ proctype Link(byte s; byte t) {
        claimed[t] = claimed[t] | (Counts(t) -> child[t] & writes : 0); Check(t) }
 
   /* One log asks the other. */
-  :: d_step { ShipsChild && Has(ChildNext, takes) && IsGiven(t) && parent_in[t] <= leads[s] ->
+  :: d_step { ShipsChild && Has(ChildNext, takes) && IsGiven(t) && parent_in[t] <= leads[s] && may_take[t] != leads[s] ->
 #ifndef ASK_UNBOUND
        parent_in[t] = leads[s];
 #endif
        may_take[t] = leads[s] }
-  :: d_step { ShipsParent && Has(ParentNext, drops) && ChildServes(t) && child_in[t] <= leads[s] ->
+  :: d_step { ShipsParent && Has(ParentNext, drops) && ChildServes(t) && child_in[t] <= leads[s] &&
+              may_drop[t] != leads[s] ->
        child_in[t] = leads[s]; may_drop[t] = leads[s] }
   /* A child that has take is a fork, and waits for a rejoin. */
-  :: d_step { ShipsParent && Has(ParentNext, ends) && !ChildServes(t) && child_in[t] <= leads[s] ->
+  :: d_step { ShipsParent && Has(ParentNext, ends) && !ChildServes(t) && child_in[t] <= leads[s] &&
+              may_end[t] != leads[s] ->
        EndChild(t, leads[s]); may_end[t] = leads[s] }
+#ifndef NO_REMAKE
   /* A later reign may have kept a child that an earlier one ended. */
   :: d_step { ChildLeads(s) && ChildServes(s) && state[t] == Ended && child_in[t] < leads[s] && !Has(parent[t], ends) ->
        state[t] = Unmade; child_in[t] = leads[s] }
+#endif
 
-  :: d_step { leads[s] == reigns && HasSettled(s) -> /* a rejoin */
+  :: d_step { leads[s] == reigns && HasSettled(s) && MayRejoin -> /* a rejoin */
        leads[t] = 0; parent_in[t] = reigns; child_in[t] = reigns;
-       set = Common(parent[t], parent[s]); cut = Common(child[t], child[s]); GoBack(t); Check(t) }
+       set = Common(parent[t], parent[s]); cut = Common(child[t], child[s]); GoBack(t, s); Check(t) }
   od
 }
 
@@ -238,4 +269,10 @@ init {
     }
     a = 0; b = 0
   }
+#ifdef PROGRESS
+  timeout;
+  for (i : 0 .. SITES - 1) {
+    Require(no_stall, parent[i] == parent[0] && Rows(i) == Rows(0) && (ParentServes(i) || ChildServes(i)))
+  }
+#endif
 }

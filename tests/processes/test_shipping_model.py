@@ -22,6 +22,8 @@ def test_waybills_hold(defines):
     (f"{OWN_STOPS} SPENT_BILLED", "no_fork"),
     (f"{OWN_LOSS} READ_BILLED", "peer_not_ahead"),
     (f"{OWN_STOPS} REST_BILLED", "peer_not_ahead"),
+    (f"{OWN_LOSS} REPLACE_BILLED", "no_fork"),
+    (f"{OWN_LOSS} COMPARE_SHOWN", "peer_not_ahead"),
 ])
 def test_weakened_waybills_fail(defines, broken):
     assert f"{broken} fails" in check(f"{defines} WAYBILLS")
@@ -35,7 +37,8 @@ def test_relayed_watermarks_hold(defines):
 @pytest.mark.parametrize("defines, broken", [
     ("ANY_RECEIPT", "true_answer"),
     ("KEEP_RANGES", "true_answer"),
-    ("JOIN_ON_BEST", "true_answer"),
+    ("LOSS JOIN_ON_BEST", "true_answer"),
+    ("LOSS OLD_BASE", "true_answer"),
     ("NO_BASE", "true_answer"),
     ("UNNAMED_GRANT", "true_answer"),
     ("OLD_PERIOD", "true_watermark"),

@@ -7,7 +7,9 @@ from test_model import check
 THREE_SITES = "SITES=3 WRITES=1"
 
 
-@pytest.mark.parametrize("defines", ["CUT", "REIGNS=3", THREE_SITES])
+@pytest.mark.parametrize("defines", [
+    "CUT", "REIGNS=3", THREE_SITES, "CUT PROGRESS", "REIGNS=3 PROGRESS", f"{THREE_SITES} PROGRESS",
+])
 def test_a_split_holds(defines):
     assert "no property fails" in check(f"--model=split {defines}")
 
@@ -23,6 +25,9 @@ def test_a_split_holds(defines):
     ("FORGET_AT_GIVE", "all_exported"),
     ("NO_END", "one_owner"),
     ("EXPORT_PARENT", "all_exported"),
+    ("EXPORT_CHILD", "exported_once"),
+    ("REIGNS=3 PROGRESS NO_REMAKE", "no_stall"),
+    ("CUT DROP_STAMPED_EARLY", "all_exported"),
     ("CUT CUT_PAST_GIVE", "consistent_cut"),
 ])
 def test_a_weakened_split_fails(defines, broken):
