@@ -17,21 +17,26 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [Overload on one saturated disk shunned nodes](overload-on-one-saturated-disk.md)
 - [On `3x`, `recover` waited with one node emptied and one dead (partly open)](recover-waits-with-one-node-emptied-and-one-dead.md)
 - [`harbor up` with 600 or 1,000 nodes does not come up on 32 cores (partly open)](up-with-a-thousand-nodes.md)
-- [A clone of a standby confirms what the original lacks](a-clone-confirms-for-the-original.md)
-- [A past that nothing running can tell from the present is served (no fix exists)](a-past-with-no-trace-in-reach-is-served.md)
+- [A past that nothing running can tell from the present is served (open where something in reach knows)](a-past-with-no-trace-in-reach-is-served.md)
 - [A site's fast clocks make an earlier promotion depose a later one](a-sites-clocks-order-promotions.md)
 - [A full standby took no deletes, and trims what a consistent promotion needs (partly open)](full-standby-cannot-free-itself.md)
 - [Large values take a node past a small `storage.memory` (open)](large-values-pass-a-small-memory.md)
 - [A library can send a watched transaction where nothing is watched (narrowed)](library-sends-a-watched-transaction-elsewhere.md)
 - [Each promotion makes keys late by a message's delay (open)](promotions-make-keys-late.md)
 - [`recover` took another cluster's directory (open for files of 0.1.0)](recover-takes-another-clusters-directory.md)
-- [A command that is sent again counts twice (no fix exists)](resent-command-counts-twice.md)
 - [An upgrade from 0.3.0 can leave an outage unmeasured (open)](standby-from-0.3.0-has-no-lead.md)
-- [A wait in a later packet can confirm before its unawaited write (no fix exists)](wait-in-a-later-packet-misses-its-write.md)
 - [A receiver could stop its source's log (partly open)](a-receiver-stops-a-log.md)
 - [Many reads of thousands of keys pass a small memory (open)](long-reads-pass-a-small-memory.md)
 - [An old peer stops a primary again for a loss that it accepted (open)](old-peer-stops-a-primary-for-an-accepted-loss.md)
 - [`recover` waits for a node that was off while the others restarted (open)](roll-call-is-not-renewed-below-full-width.md)
+
+## Stated limits
+
+[No server could notice these.](../proofs-0.5.0.md)
+
+- [A clone of a standby confirms what the original lacks](a-clone-confirms-for-the-original.md)
+- [A command that is sent again counts twice](resent-command-counts-twice.md)
+- [A wait in a later packet can confirm before its unawaited write](wait-in-a-later-packet-misses-its-write.md)
 
 ## 1. Role changes committed on stale checks
 

@@ -10,7 +10,7 @@
 
 **Test** `test_a_standbys_nodes_at_other_addresses_get_nothing_until_they_are_named`.
 
-**What remains** A clone that answers at the original's own addresses. If it has all that was confirmed, the primary sees a restart. If it has less, the primary sees disks that were put back, and must ship the rest again. `OpenBug.ACloneOfAStandbyConfirmsWhatTheOriginalLacks` shows this. No nodes are recorded before `upgrade finalize`, which `test_they_get_nothing_before_finalizing_either` shows.
+**What remains** A clone that answers at the original's own addresses. If it has all that was confirmed, the primary sees a restart. If it has less, the primary sees disks that were put back, and must ship the rest again. `StatedLimit.ACloneOfAStandbyConfirmsWhatTheOriginalLacks` shows this. No nodes are recorded before `upgrade finalize`, which `test_they_get_nothing_before_finalizing_either` shows.
 
 **Cost** A field in the settings. A site whose nodes all move at once needs that command.
 

@@ -11,6 +11,6 @@ If every object of the newest round is lost, the store has the same bytes as bef
 
 **What is left** With no cluster to ask, nothing can tell, and a restore must work without one. With only the packs left, the store has the bytes of a run that was killed, which must restore too.
 
-**Test** `DamagedBackups.TheNewestManifestIsMissedThoughItsSealIsLostToo`, which failed before, and `CoveredWrites.TheirSiteKnowsIfTheNewestRunIsLost`. `OpenBug.ABackupThatLostAllOfItsNewestRunPassesForAnOlderOne` asks no cluster, and is expected to fail.
+**Test** `DamagedBackups.TheNewestManifestIsMissedThoughItsSealIsLostToo`, which failed before, and `CoveredWrites.TheirSiteKnowsIfTheNewestRunIsLost`. `StatedLimit.ABackupThatLostAllOfItsNewestRunPassesForAnOlderOne` asks no cluster, and is expected to fail.
 
 **Cost** One more empty object for each round.

@@ -8,7 +8,7 @@
 
 **Fix** It asks which keys the copy held at the chosen moment, as `restore` does.
 `export --before-reseed` named no filter either. A branch does not record its parent's, and the reseed empties the parent. So the reseed now notes it in etcd.
-A model found that a reseed which is killed just after making the branch leaves no note. That is open; writing the note first is untried. `test_it_does_so_before_finalizing_too` is expected to fail, for another case with no note.
+A model found that a reseed which is killed just after making the branch leaves no note. Since 0.5.0, an export with no note says that the filter is unknown.
 
 **Test** `test_an_export_from_before_its_promotion_names_the_filter` and `test_the_export_of_a_filtered_old_copy_names_the_filter`. Both failed before.
 

@@ -36,8 +36,8 @@ And that a reset after the reply to `EXEC` means that the reply was lost. A mode
 
 **No fix exists where a correct client sends the same bytes again and again.** To stop those would stop that client for good.
 
-- Two callers share a connection, and the first one's `EXEC` ends the second's watch. One caller with two `WATCH`es and two transactions looks the same. `OpenBug.AnotherCallersExecEndsAWatchOnASharedConnection` is expected to fail.
-- The first connection still seems open. Two programs on one host look the same. `OpenBug.ATransactionRunsUncheckedWhileItsWatchsConnectionSeemsOpen` is expected to fail.
+- Two callers share a connection, and the first one's `EXEC` ends the second's watch. One caller with two `WATCH`es and two transactions looks the same. `StatedLimit.AnotherCallersExecEndsAWatchOnASharedConnection` is expected to fail.
+- The first connection still seems open. Two programs on one host look the same. `StatedLimit.ATransactionRunsUncheckedWhileItsWatchsConnectionSeemsOpen` is expected to fail.
 - The connection is closed cleanly, and its host also sends that shape unwatched.
 - Another transaction of the same kind takes the error, or the transaction watches the lost keys again but does not read them again.
 

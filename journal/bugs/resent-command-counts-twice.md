@@ -13,4 +13,4 @@ The node sees the same packets, but must count 2 in one run and 1 in the other.
 A node sometimes knows that a reply never left. Even then the next like `INCR` may be another worker's, since workers on one counter send just that. To drop it would lose an acknowledged write.
 To refuse it would say that nothing changed, which is false if it was the retry. A [watched transaction](library-sends-a-watched-transaction-elsewhere.md) differs, since its retry lacks the `WATCH` that a new one has. That part is fixed.
 
-**Test** `OpenBug.ACommandThatIsSentAgainTakesEffectTwice` is expected to fail.
+**Test** `StatedLimit.ACommandThatIsSentAgainTakesEffectTwice` is expected to fail.

@@ -31,7 +31,7 @@ Since 0.5.0, [a wait can name its write](../waits-name-their-write.md), and neit
 Within an era, a caller that awaits the write's reply is safe. So is a [confirming user](../confirming-users.md), which sends no wait: `ConfirmingTest.ALibrarysUnseenRetryCarriesItsOwnConfirmation` runs both cases.
 That is a way around the bug, and no fix of the waits. Only removing them would close it, and that would break programs which use them safely.
 
-**Test** `OpenBug.AWaitOvertakesARedirectedWriteWhoseRetryTakesLong` and `OpenBug.AnotherCallersLikeScriptPassesForTheRetryOfAnUnknownOne`,
+**Test** `StatedLimit.AWaitOvertakesARedirectedWriteWhoseRetryTakesLong` and `StatedLimit.AnotherCallersLikeScriptPassesForTheRetryOfAnUnknownOne`,
 expected to fail.
 
 **Wrong guesses** An error for every wait within a second of `MOVED`, and no redirection. That cured the first test, though not a wait sent straight to the new owner.

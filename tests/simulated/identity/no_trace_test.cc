@@ -1,5 +1,5 @@
-// The known issues in which a site cannot tell its state from a harmless one. Each test demands the
-// right answer, and is expected to fail. See journal/no-fix-exists.md.
+// Cases in which a site cannot tell its state from a harmless one. Each test demands the
+// right answer, and is expected to fail. See journal/proofs-0.5.0.md.
 
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
@@ -144,7 +144,7 @@ TEST(OpenBug, AnOldPeerStopsAPrimaryAgainForALossThatItAccepted) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stopped), "is_stopped");
 }
 
-TEST(OpenBug, AnOldPrimaryThatIsCutOffGoesOnTakingWrites) {
+TEST(StatedLimit, AnOldPrimaryThatIsCutOffGoesOnTakingWrites) {
   Scenario scenario;
   scenario.AwaitWatermark(scenario.Write());
   scenario.world().fabric().Cut("primary", "dr");
@@ -153,7 +153,7 @@ TEST(OpenBug, AnOldPrimaryThatIsCutOffGoesOnTakingWrites) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(written.ok()), "written");
 }
 
-TEST(OpenBug, ALogIsServedWithoutEntriesThatAllItsDisksForgot) {
+TEST(StatedLimit, ALogIsServedWithoutEntriesThatAllItsDisksForgot) {
   Scenario scenario(InOwnStripes(QuietSite({1, 2}, 3)));
   Site& site = scenario.primary();
   scenario.Write();
@@ -169,7 +169,7 @@ TEST(OpenBug, ALogIsServedWithoutEntriesThatAllItsDisksForgot) {
 }
 
 // The clone runs on from the moment of cloning, while the original is out of reach.
-TEST(OpenBug, ACloneOfAStandbyConfirmsWhatTheOriginalLacks) {
+TEST(StatedLimit, ACloneOfAStandbyConfirmsWhatTheOriginalLacks) {
   Scenario scenario;
   Site& dr = scenario.dr();
   scenario.AwaitWatermark(scenario.Write());

@@ -290,9 +290,9 @@ TEST_F(AnnouncedWrite, HoldsUpNoOtherKeyAndNoneForLongIfItNeverComes) {
 }
 
 // In both, the caller has not awaited its write, and the library has yet to send it again.
-using OpenBug = SessionTest;
+using StatedLimit = SessionTest;
 
-TEST_F(OpenBug, AnotherCallersLikeScriptPassesForTheRetryOfAnUnknownOne) {
+TEST_F(StatedLimit, AnotherCallersLikeScriptPassesForTheRetryOfAnUnknownOne) {
   Caller& shared = Connect();
   ASSERT_THAT(shared.Ask(kBySha), HasSubstr("-NOSCRIPT"));
   ASSERT_EQ(shared.Ask(kByText), ":7");
@@ -302,7 +302,7 @@ TEST_F(OpenBug, AnotherCallersLikeScriptPassesForTheRetryOfAnUnknownOne) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(reply, kFails), "\":1\"");
 }
 
-TEST_F(OpenBug, AWaitOvertakesARedirectedWriteWhoseRetryTakesLong) {
+TEST_F(StatedLimit, AWaitOvertakesARedirectedWriteWhoseRetryTakesLong) {
   Caller& caller = Connect();
   router.Close(0);
   router.SetOwner(0, "there");
