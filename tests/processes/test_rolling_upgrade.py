@@ -159,6 +159,8 @@ def test_status_says_why_a_peer_at_a_lower_level_gets_nothing(start_pair):
         harbor("start", "--dir", pair.dir, *pair.names(site))
         wait_until(lambda: set(upgrade_status(pair, site)["nodes"].values()) == {4})
 
+    assert "upgrade finalize" in harbor("outage", "--at-most", 0, "-c", pair.config("primary"),
+                                        expect=1).stderr
     upgrade("primary")
     assert upgrade_status(pair, "primary")["peers"] == {"dr": {"level": 3, "ceiling": 3}}
     assert "--force" in finalize(pair, "primary", expect=1).stderr

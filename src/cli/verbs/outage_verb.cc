@@ -1,5 +1,6 @@
 #include "cli/verbs/admin.h"
 #include "cli/verbs/verb.h"
+#include "cluster/members/records/levels.h"
 #include "front/config/units.h"
 #include "front/status/words.h"
 #include "node/messages/log_messages.h"
@@ -26,6 +27,8 @@ class Outage : public Verb {
     Admin admin(path_);
     admin.Run(admin.Refresh());
     const std::vector<LogId> logs = Logs(admin.view().settings);
+    // A node of 0.4.1 would only say that it does not know the request.
+    RequireLevel(admin.view().settings, FormatLevel::kContinuity);
     const auto bound = [&](size_t i) {
       return admin.CallOwner(BoundGaps{logs[i], last_, at_most_ms});
     };
