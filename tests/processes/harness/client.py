@@ -98,8 +98,11 @@ class ClusterClient:
     def call(self, *command, key=None):
         return self.pipeline([command], key=key)[0]
 
-    def pipeline(self, commands, key=None):
-        """Returns the replies in order, or raises the first error reply."""
+    def pipeline(self, commands, key=None, group=1):
+        """Returns the replies in order, or raises the first error reply.
+
+        Each `group` commands are one transaction, which a redirect sends again whole.
+        """
         replies = [None] * len(commands)
         slots = [slot_of(command[1] if key is None else key) for command in commands]
         waiting = list(range(len(commands)))
@@ -114,7 +117,9 @@ class ClusterClient:
                     replies[index] = reply
                     if isinstance(reply, ReplyError) and str(reply).startswith("MOVED "):
                         self._owners[slots[index]] = str(reply).split()[2]
-                        waiting.append(index)
+                        first = index - index % group
+                        if first not in waiting[-group:]:
+                            waiting += range(first, first + group)
             if not waiting:
                 break
         return [_raised(reply) for reply in replies]

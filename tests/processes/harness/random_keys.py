@@ -33,7 +33,7 @@ class RandomKeys:
     def _run(self, client, commands):
         # Within a transaction, an error is only a reply.
         wrapped = [each for command in commands for each in (["MULTI"], command, ["EXEC"])]
-        return [reply[0] for reply in client.pipeline(wrapped, key=self._text)[2::3]]
+        return [reply[0] for reply in client.pipeline(wrapped, key=self._text, group=3)[2::3]]
 
     def write(self, client, count):
         client.call("EXISTS", self._text)
