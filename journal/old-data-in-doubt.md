@@ -38,7 +38,7 @@ Running the tests on backups in 0.4.0's form showed one more way. A stop in the 
 - **A mark in the term's id** passes through every release unchanged. It takes 24 of the 63 random bits, as a named loss does. We chose that.
 
 A marked term also speaks for the earlier terms of its reign, back to the last loss, because its writer would have named that. So once a primary has been upgraded, its standby answers as before unless a loss was accepted.
-A chain that began at level 3 needs no mark, since finalizing requires the new release at both sites.
+A chain that 0.4.1 began at level 3 needs no mark, since finalizing required that release at both sites. [One that 0.5.0 begins does](bugs/chain-at-the-floor-hides-a-loss.md).
 
 The default restore is not refused. It gives the history that the cluster went on with, and moving it back would drop writes that a run had covered.
 

@@ -29,6 +29,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [Many reads of thousands of keys pass a small memory (open)](long-reads-pass-a-small-memory.md)
 - [An old peer stops a primary again for a loss that it accepted (open)](old-peer-stops-a-primary-for-an-accepted-loss.md)
 - [`recover` waits for a node that was off while the others restarted (open)](roll-call-is-not-renewed-below-full-width.md)
+- [A drill entered a backup by ways that no agent had noted (partly open)](drill-enters-a-backup-unnoted.md)
 
 ## Stated limits
 
@@ -761,6 +762,8 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 
 ## Fixed since 0.4.1
 
+- [A chain that began at the floor hid a loss of 0.4.0](chain-at-the-floor-hides-a-loss.md)
+- [`harbor outage` did not name its remedy in a mixed site](outage-names-no-remedy-in-a-mixed-site.md)
 - [A source forgot its peer's watermark when its log moved](source-forgets-a-watermark-when-its-log-moves.md)
 - [`status` advised emptying a log that DR held whole](status-advises-emptying-a-log-that-dr-holds.md)
 - [A deposed primary overstated what was lost](deposed-primary-overstates-its-loss.md)

@@ -110,6 +110,61 @@ def test_a_receivers_backup_gets_no_drill_and_goes_on_at_the_primary(sites, init
     assert restored_value(init_site, tmp_path / "backup") == b"20"
 
 
+def test_a_drill_does_not_reach_a_backup_through_the_receivers_own_standby(sites, init_site,
+                                                                           tmp_path):
+    east, audit = sites
+    copy = init_site("copy", "--role", "standby", "--code", "3x", "--nodes", 3, "--logs", 1)
+    run = ("backup", "run", "--to", tmp_path / "backup")
+    copy.start_all()
+    trust(east, audit, "--receive-only")
+    east.run("peer", "add", "audit")
+    audit.run("peer", "add", "copy")
+    east.wait_mirrored("audit")
+    audit.wait_mirrored("copy")
+    copy.run(*run)
+    promote_and_meet(east, audit)
+    audit.client().call("SET", "pay:1", "drill")
+    audit.wait_mirrored("copy")
+    assert "If this is a drill" in copy.run(*run, expect=1).stderr
+    east.client().call("SET", "pay:1", "20")
+    east.run(*run)
+    assert restored_value(init_site, tmp_path / "backup") == b"20"
+
+
+def test_a_drill_does_not_begin_the_logs_that_a_backup_still_lacks(init_site, tmp_path):
+    east, audit = (
+        init_site(name, "--role", role, "--code", "3x", "--nodes", 3, "--logs", 2).start_all()
+        for name, role in (("east", "primary"), ("audit", "standby")))
+    run = ("backup", "run", "--to", tmp_path / "backup")
+    trust(east, audit, "--receive-only")
+    east.run("peer", "add", "audit")
+    east.wait_mirrored("audit")
+    audit.run(*run, "--logs", "0-0")
+    promote_and_meet(east, audit)
+    audit.client().pipeline([("SET", key, "drill") for key in "ab"])
+    assert "If this is a drill" in audit.run(*run, "--logs", "1-1", expect=1).stderr
+    east.run(*run)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="the backup has the right that its last run saw")
+def test_a_drill_is_refused_though_no_agent_has_run_since_its_right_was_taken(sites, tmp_path):
+    east, audit = sites
+    run = ("backup", "run", "--to", tmp_path / "backup")
+    east.run("peer", "add", "audit")
+    east.wait_mirrored("audit")
+    audit.run(*run)
+    trust(east, audit, "--receive-only")
+    for node in east.processes("node"):  # So that each has surely read that.
+        east.kill(node["name"])
+        east.start(node)
+    east.wait_serving()
+    assert promote_and_meet(east, audit) == "primary"
+    audit.client().call("SET", "pay:1", "drill")
+    if audit.run(*run, expect=None).returncode == 0:
+        pytest.fail("the drill has entered the backup")
+
+
 def test_a_receiver_that_is_promoted_for_good_goes_on_with_its_backup(sites, init_site, tmp_path):
     east, audit = sites
     run = ("backup", "run", "--to", tmp_path / "backup")

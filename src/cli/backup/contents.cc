@@ -185,6 +185,7 @@ Task<BackupContents> ReadContents(ObjectStore& store) {
   BackupContents contents{.widenings = std::move(index.widenings),
                           .checked = std::move(index.checked),
                           .whole = std::move(index.whole),
+                          .floor_rounds = std::move(index.floor_rounds),
                           .rights = std::move(index.rights),
                           .broken = std::move(index.broken),
                           .renounced = std::move(index.renounced)};

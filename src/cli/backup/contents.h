@@ -14,6 +14,7 @@ struct BackupContents {
   Widenings widenings;
   CheckedReigns checked;
   WholeCopies whole;
+  FloorRounds floor_rounds;
   Rights rights;
   std::set<ChainId> broken;      // As in the index.
   std::set<uint64_t> renounced;  // Likewise.

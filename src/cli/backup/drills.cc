@@ -1,6 +1,6 @@
 #include "cli/backup/drills.h"
 
-#include <ranges>
+#include <algorithm>
 
 #include "cli/backup/promotions.h"
 #include "core/runtime/promise.h"
@@ -19,14 +19,17 @@ Task<> AskPrimary(Site& site, LogId log, LivePrimary& primary) {
 
 Task<> DrillGuard::LearnRights() {
   const Settings own = site_.settings();
+  // The word of a drill's leader counts for nothing.
+  if (!(own.TakesWrites() || own.TakesEntries()) || WouldTakeOver(own.followed)) co_return;
+  const std::string leader = own.TakesWrites() ? own.name : own.leader;
+  if (!leader.empty() && !writer_.rights().contains(ClusterSum(leader))) {
+    co_await writer_.NoteRight(leader, true);
+  }
   if (own.TakesWrites()) {
-    if (WouldTakeOver(own.followed)) co_return;
-    if (!writer_.rights().contains(ClusterSum(own.name)))
-      co_await writer_.NoteRight(own.name, true);
     for (const Peer& peer : own.peers) {
       co_await writer_.NoteRight(peer.name, !site_.network().IsReceiver(peer.name));
     }
-  } else if (own.TakesEntries()) {
+  } else {
     LivePrimary primary;
     co_await FirstOf(AskPrimary(site_, writer_.round().logs[0], primary),
                      Pause(IsLeading::kPatience));
@@ -40,12 +43,9 @@ Task<> DrillGuard::LearnRights() {
 Task<> DrillGuard::RequireNoDrill(Term term) {
   if (!WouldTakeOver(ReignOf(term))) co_return;
   co_await site_.Refresh();
-  const bool is_own = IsFromItsWriter(term);
-  const std::string leader = is_own ? site_.name() : site_.settings().leader;
+  const std::string leader = IsFromItsWriter(term) ? site_.name() : site_.settings().leader;
   const auto right = writer_.rights().find(ClusterSum(leader));
-  // A cluster that ships to this one may lead it, unless it is known to lead only a drill.
-  if (is_no_drill_ || (right == writer_.rights().end() ? !is_own : right->second.may_lead))
-    co_return;
+  if (is_no_drill_ || (right != writer_.rights().end() && right->second.may_lead)) co_return;
   Fail(Fault::kRefused,
        "{} has been promoted, and the backup does not show that it may lead. If this is a drill, "
        "give another URL. Otherwise add --no-drill",
@@ -53,14 +53,9 @@ Task<> DrillGuard::RequireNoDrill(Term term) {
 }
 
 bool DrillGuard::WouldTakeOver(const Reign& reign) const {
-  bool has_chains = false;
-  for (const auto& chains : std::views::values(writer_.chains())) {
-    for (const Chain& chain : std::views::values(chains)) {
-      if (!reign.Supersedes(chain.reign)) return false;
-      has_chains = true;
-    }
-  }
-  return has_chains;
+  if (reign.era <= 1) return false;  // No promotion began it.
+  const std::vector<Reign> stored = writer_.Reigns();
+  return !stored.empty() && std::ranges::all_of(stored, std::bind_front(&Reign::Supersedes, reign));
 }
 
 }  // namespace harbor

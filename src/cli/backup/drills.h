@@ -18,13 +18,14 @@ class DrillGuard {
   DrillGuard(Site& site, RoundWriter& writer, bool is_no_drill)
       : site_(site), writer_(writer), is_no_drill_(is_no_drill) {}
 
-  // Records the rights that a primary has given, or the one that a standby has been given.
+  // Records that the site's leader may lead, and the rights that a primary has given, or the one
+  // that a standby has been given.
   Task<> LearnRights();
   // Throws kRefused if the backup must not get this term from the site.
   Task<> RequireNoDrill(Term term);
 
  private:
-  // Whether it would be the backup's latest, and not its first.
+  // Whether it would be the latest of all the backup's logs, and not their first.
   bool WouldTakeOver(const Reign& reign) const;
 
   Site& site_;

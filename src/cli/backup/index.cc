@@ -40,6 +40,8 @@ Task<BackupIndex> ReadIndex(ObjectStore& store) {
       for (uint64_t stamp = 0; stamps.ignore() >> stamp;) {
         sum.previous_stamps.insert(stamp);
       }
+    } else if (name.ends_with(".floor")) {
+      index.floor_rounds.insert(*round);
     } else if (std::regex_match(name, part, kBreak)) {
       index.broken.emplace(static_cast<LogId>(std::stoul(part[1])), *round);
     } else if (std::regex_match(name, part, kCheck)) {
@@ -111,6 +113,10 @@ Task<> StoreWholeCopy(ObjectStore& store, ChainId chain, uint64_t cluster_sum, P
   return store.Put(fmt::format("{}/{}.{}.{:016x}.{}.{:016x}.whole", kIndexFolder, RoundText(began),
                                Raw(log), cluster_sum, from, Random()),
                    "");
+}
+
+Task<> StoreFloorRound(ObjectStore& store, RoundId round) {
+  return store.Put(fmt::format("{}/{}.floor", kIndexFolder, RoundText(round)), "");
 }
 
 Task<> StoreRight(ObjectStore& store, uint64_t cluster_sum, Right right) {

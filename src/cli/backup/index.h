@@ -26,6 +26,13 @@ using CheckedReigns = std::set<std::pair<ChainId, uint64_t>>;
 // the chain's keys.
 using WholeCopies = std::map<ChainId, std::map<uint64_t, Position>>;
 
+// Under 0.4.1, a standby reached level 3 only once its primary named losses. Now it is raised to
+// that beside any primary. These are the rounds in which an agent that knows so began chains at
+// level 3.
+//
+// Invariant: the level of a chain from such a round is never taken to show that losses are named.
+using FloorRounds = std::set<RoundId>;
+
 // Stands for a cluster's name in an object's.
 uint64_t ClusterSum(const std::string& name);
 
@@ -55,6 +62,7 @@ struct BackupIndex {
   Widenings widenings;
   CheckedReigns checked;
   WholeCopies whole;
+  FloorRounds floor_rounds;
   Rights rights;
   std::set<ChainId> broken;      // An agent has found that the store lost something of these.
   std::set<uint64_t> renounced;  // The stamps of reigns that their cluster has given up.
@@ -69,6 +77,7 @@ Task<> StoreBreak(ObjectStore& store, ChainId chain);
 Task<> StoreWidening(ObjectStore& store, ChainId chain, Position at);
 Task<> StoreCheck(ObjectStore& store, ChainId chain, uint64_t stamp);
 Task<> StoreWholeCopy(ObjectStore& store, ChainId chain, uint64_t cluster_sum, Position from);
+Task<> StoreFloorRound(ObjectStore& store, RoundId round);
 Task<> StoreRight(ObjectStore& store, uint64_t cluster_sum, Right right);
 
 // Names the backup's hold on a cluster. Gives the backup an id, if it has none.

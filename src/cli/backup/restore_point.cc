@@ -32,10 +32,13 @@ class StoredLogs {
     co_return last_cuts_[request.log] = std::move(cut);
   }
 
-  // Of the last answers. A cluster reached kSafeguards only once its primary named losses.
-  std::optional<std::string> DoubtOfLoss() const {
+  // Of the last answers. 0.4.1 began a chain at kSafeguards only once its primary named losses.
+  std::optional<std::string> DoubtOfLoss(const FloorRounds& floor_rounds) const {
     for (const auto& [log, trail] : chosen_) {
-      if (trail->rows.front().level >= FormatLevel::kSafeguards) continue;
+      if (trail->rows.front().level == FormatLevel::kSafeguards &&
+          !floor_rounds.contains(trail->chain.began)) {
+        continue;
+      }
       if (const auto doubt = DoubtOfLossAt(trail->history, last_cuts_.at(log))) {
         return fmt::format("log {}: {}. If `accept-loss` was not run then, add --no-loss", Raw(log),
                            *doubt);
@@ -116,7 +119,8 @@ Task<FoundPoint> AtDate(ObjectStore& store, const BackupContents& contents, Wall
   StoredLogs logs(store, co_await FollowTrails(store, contents, std::move(trails), progress));
   const PastMoment moment =
       co_await FindMomentAmong(source.logs, std::bind_front(&StoredLogs::Answer, &logs), {date_ms});
-  FoundPoint found{.point = {source, date_ms}, .doubt_of_loss = logs.DoubtOfLoss()};
+  FoundPoint found{.point = {source, date_ms},
+                   .doubt_of_loss = logs.DoubtOfLoss(contents.floor_rounds)};
   for (uint32_t log = 0; log < source.logs; ++log) {
     AddLog(found, logs.TakeChosen(LogId{log}), moment.points[log], moment.log_times_ms[log]);
   }

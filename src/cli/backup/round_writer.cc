@@ -14,6 +14,13 @@ namespace {
 constexpr size_t kPackBytes = 8 * kMiB;
 constexpr size_t kMostUploads = 12;
 
+bool BeginsChainAtLevel3(const BackupManifest& manifest) {
+  return std::ranges::any_of(std::views::values(manifest.chains), [&](const auto& chains) {
+    const auto begun = chains.find(manifest.round);
+    return begun != chains.end() && begun->second.level == FormatLevel::kSafeguards;
+  });
+}
+
 }  // namespace
 
 NewPart::NewPart(Bytes packed, Applied last_entry)
@@ -24,6 +31,14 @@ RoundWriter::RoundWriter(ObjectStore& store, BackupSource source, LogRange logs)
   for (size_t i = 0; i < logs.size(); ++i) {
     chains_[logs[i]] = {};
   }
+}
+
+std::vector<Reign> RoundWriter::Reigns() const {
+  std::vector<Reign> reigns = reigns_of_other_logs_;
+  for (const auto& chains : std::views::values(chains_)) {
+    std::ranges::transform(std::views::values(chains), std::back_inserter(reigns), &Chain::reign);
+  }
+  return reigns;
 }
 
 Task<> RoundWriter::AwaitRoom() {
@@ -145,6 +160,12 @@ void RoundWriter::Learn(const BackupContents& news) {
   Demote(chains_, news.renounced);
   MergeChains(chains_, news.chains, round().logs);
   DropPruned(chains_, news.horizons);
+  reigns_of_other_logs_.clear();
+  for (const auto& [log, chains] : news.chains) {
+    if (chains_.contains(log)) continue;
+    std::ranges::transform(std::views::values(chains), std::back_inserter(reigns_of_other_logs_),
+                           &Chain::reign);
+  }
   widenings_.insert(news.widenings.begin(), news.widenings.end());
   checked_.insert(news.checked.begin(), news.checked.end());
   whole_.insert(news.whole.begin(), news.whole.end());
@@ -161,6 +182,7 @@ void RoundWriter::Learn(const BackupContents& news) {
 
 Task<> RoundWriter::Store(BackupManifest manifest) {
   const RoundId id = manifest.round;
+  if (BeginsChainAtLevel3(manifest)) co_await StoreFloorRound(store_, id);
   RoundSum sum = SumOf(manifest, 0);
   Bytes object =
       co_await Blocking([manifest = std::move(manifest)] { return WrapRecord(Pack(manifest)); });

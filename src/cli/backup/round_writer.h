@@ -23,6 +23,8 @@ class RoundWriter {
   const BackupSource& source() const { return open_.source; }
   // With what is not saved yet.
   const Chains& chains() const { return chains_; }
+  // Of those chains, and of the other logs' at the last look. They may repeat.
+  std::vector<Reign> Reigns() const;
   // Names the chains that begin now.
   const RoundId& round() const { return open_.round; }
 
@@ -63,6 +65,7 @@ class RoundWriter {
   std::set<ChainId> broken_;
   LossFinder losses_{store_};
   Chains chains_;
+  std::vector<Reign> reigns_of_other_logs_;
   Widenings widenings_;
   CheckedReigns checked_;
   WholeCopies whole_;

@@ -251,7 +251,7 @@ TEST(CoveredWrites, TheirSiteKnowsIfTheNewestRunIsLost) {
 }
 
 // With no cluster to ask. The store is then just what it was before that run.
-TEST(OpenBug, ABackupThatLostAllOfItsNewestRunPassesForAnOlderOne) {
+TEST(StatedLimit, ABackupThatLostAllOfItsNewestRunPassesForAnOlderOne) {
   Backups run;
   run.Must(run.BackUp());
   const auto before = run.store.objects;
@@ -458,7 +458,9 @@ TEST(CoveredWrites, AnOldChainGoesOnFromAnotherClusterWithNoDoubt) {
 // A backup of 0.4.0 whose primary has accepted a loss.
 class UnnamedLoss : public testing::Test {
  protected:
-  UnnamedLoss() {
+  explicit UnnamedLoss(FormatLevel level = FormatLevel::kNewest,
+                       void (*rewrite)(Backups&) = RewriteAs040)
+      : run(PlanAt(level)) {
     Site& primary = run.primary();
     run.Change(primary);
     run.Must(run.BackUpFrom(primary));
@@ -471,11 +473,17 @@ class UnnamedLoss : public testing::Test {
     *Accept(run, primary, Scenario::kLog, AcceptedLoss::kTail);
     after = run.Change(primary);
     run.Must(run.BackUpFrom(primary));
-    RewriteAs040(run);
+    rewrite(run);
     run.ExpectEntriesOf(primary);
   }
 
-  Backups run{WithNewSite(InOwnStripes(MakePlan(Topology::kAlone)))};
+  static Plan PlanAt(FormatLevel level) {
+    Plan plan = WithNewSite(InOwnStripes(MakePlan(Topology::kAlone)));
+    plan.ceiling = level;
+    return plan;
+  }
+
+  Backups run;
   Backups::Mark kept, lost, after;
 };
 
@@ -484,6 +492,19 @@ TEST_F(UnnamedLoss, ItsTimeIsRestoredOnlyOnTheOperatorsWord) {
   ASSERT_TRUE(FailedWith(run.Attempt(run.Restore({{lost.date_ms}})), Fault::kRefused, "--no-loss"));
   run.Must(run.Restore({.time = {lost.date_ms}, .no_loss = true}));
   EXPECT_EQ(run.ValueAt(run.fresh()), kept.value);
+}
+
+// As taken from a standby that was raised to the floor while its primary still ran 0.4.0.
+class UnnamedLossAtTheFloor : public UnnamedLoss {
+ protected:
+  UnnamedLossAtTheFloor() : UnnamedLoss(FormatLevel::kSafeguards, UnnameLosses) {}
+};
+
+TEST_F(UnnamedLossAtTheFloor, ItsTimeIsInDoubtUnless041BeganTheChain) {
+  EXPECT_TRUE(FindsPoint(run, after.date_ms));
+  EXPECT_FALSE(FindsPoint(run, lost.date_ms));
+  std::erase_if(run.store.objects, [](const auto& one) { return one.first.ends_with(".floor"); });
+  EXPECT_TRUE(FindsPoint(run, lost.date_ms));
 }
 
 // The restored cluster has got those terms as a standby would have.

@@ -35,6 +35,10 @@ void RewriteAsLevel2(Backups& run) {
 
 void RewriteAs040(Backups& run) {
   RewriteAsLevel2(run);
+  UnnameLosses(run);
+}
+
+void UnnameLosses(Backups& run) {
   const auto unname = [](TermId& id) { id = TermId{Mix(Raw(id)) | 1}; };
   const auto unname_ends = [&](Chain& chain) {
     unname(chain.end.term);

@@ -8,7 +8,9 @@ namespace harbor::simulate {
 
 // Its chains have level 2 and no dating, and its index has only its id.
 void RewriteAsLevel2(Backups& run);
-// Also gives its terms ids that tell nothing of losses. No agent can go on with its chains then.
+// Gives its terms ids that tell nothing of losses. No agent can go on with its chains then.
+void UnnameLosses(Backups& run);
+// Both of those.
 void RewriteAs040(Backups& run);
 
 }  // namespace harbor::simulate
