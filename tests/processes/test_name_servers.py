@@ -3,36 +3,17 @@
 Each test runs again in a network and mounts of its own, where it is the name servers.
 """
 
-import functools
-import os
 import signal
 import socket
 import struct
 import subprocess
-import sys
 import threading
 
-import pytest
-
 from harness import wait_until
+from harness.namespaces import in_namespaces
 
 SERVERS = ("127.0.0.11", "127.0.0.12")
 HOSTS = {f"dr{number}.test": f"10.77.0.{number}" for number in (1, 2, 3)}
-
-
-def in_namespaces(test):
-    @functools.wraps(test)
-    def run(**fixtures):
-        if os.environ.get("IN_NAMESPACES"):
-            return test(**fixtures)
-        unshare = ["unshare", "--mount", "--net", "--map-root-user"]
-        if subprocess.run([*unshare, "true"]).returncode != 0:
-            pytest.skip("this machine allows no namespaces")
-        subprocess.run([*unshare, sys.executable, "-m", "pytest", f"{__file__}::{test.__name__}",
-                        "--basetemp", fixtures["tmp_path"] / "inside"],
-                       env={**os.environ, "IN_NAMESPACES": "1"}, check=True)
-
-    return run
 
 
 class NameServer:

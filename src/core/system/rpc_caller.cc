@@ -27,11 +27,12 @@ Error TimeoutError(const Address& to, Duration timeout) {
 
 class RpcCaller::Connection final : public RpcConnection {
  public:
-  Connection(RpcCaller& caller, Traffic traffic, Address address, HostPort to)
+  Connection(RpcCaller& caller, Traffic traffic, const Callee& callee, HostPort to)
       : RpcConnection(caller.loop_, caller.credentials_),
         caller_(caller),
         traffic_(traffic),
-        address_(std::move(address)) {
+        address_(callee.address) {
+    if (!callee.peer.empty()) channel_->CrossLink(LinkTcps()[callee.peer]);
     channel_->Connect(std::move(to), /*check_host=*/false);
   }
 
@@ -212,7 +213,7 @@ void RpcCaller::Send(const Callee& callee, WireMessage request, Duration timeout
   if (found == by_traffic_[traffic].end()) {
     ++count.dials;
     try {
-      auto connection = std::make_unique<Connection>(*this, traffic, to, ParseHostPort(to));
+      auto connection = std::make_unique<Connection>(*this, traffic, callee, ParseHostPort(to));
       found = by_traffic_[traffic].emplace(to, std::move(connection)).first;
     } catch (const Error& bad_address) {
       return reply.Set(bad_address);

@@ -6,7 +6,6 @@
 #include <openssl/x509v3.h>
 #include <sys/ioctl.h>
 
-#include <boost/asio/connect.hpp>
 #include <boost/asio/ssl/context.hpp>
 
 #include "core/runtime/ticks.h"
@@ -24,10 +23,12 @@ using boost::system::error_code;
 constexpr size_t kBurstBytes = 64 * kKiB;
 // Leaves room for the headers of TLS and TCP, so that a burst makes one of the kernel's packets.
 constexpr size_t kPlainBytesPerWrite = kBurstBytes - kKiB;
-// TCP's own retries back off, and would notice a healed network late.
-constexpr Duration kRedialAfter = 1s;
+// TCP's own first retry comes after a second. Later ones back off, and would notice a healed
+// network late. It is also the longest round trip over which a connection can be made.
+constexpr Duration kRedialAfter = 2s;
 constexpr Duration kUnacknowledgedLimit = 3s;
 constexpr int kLooksPerLimit = 12;
+constexpr int kLooksAtAStall = 4;
 // One AES-GCM key is good for some 2^24 records (RFC 8446, 5.5), and OpenSSL does not count them.
 constexpr size_t kWritesPerKey = 4096;
 
@@ -56,6 +57,13 @@ void SetOptions(int socket) {
   KeepAlive(socket, /*patience=*/20s);
 }
 
+tcp_info InfoOf(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 const X509* VerifiedRoot(const SSL* ssl) {
   const auto* chain = SSL_get0_verified_chain(ssl);
   return sk_X509_num(chain) > 0 ? sk_X509_value(chain, sk_X509_num(chain) - 1) : nullptr;
@@ -81,30 +89,69 @@ void TlsChannel::Connect(HostPort to, bool check_host) {
     for (const asio::ip::address& address : *found) {
       endpoints.emplace_back(address, port);
     }
-    Dial(std::move(endpoints));
+    const size_t others = endpoints.size() - 1;
+    Dial(std::move(endpoints), others);
   };
   HostNames::Of(loop_).Find(to.host, dial);
 }
 
-void TlsChannel::Dial(Endpoints endpoints) {
+void TlsChannel::Dial(Endpoints endpoints, size_t refusals) {
   redial_ = loop_.At(loop_.Now() + kRedialAfter, [this] {
     error_code ignored;
     std::ignore = socket_.close(ignored);
   });
-  auto connected = [this, self = shared_from_this(), endpoints](const error_code& error,
-                                                                const tcp::endpoint& at) mutable {
+  const tcp::endpoint at = endpoints.front();
+  error_code unopened;  // Then connecting tries again, and reports it.
+  std::ignore = socket_.close(unopened);
+  std::ignore = socket_.open(at.protocol(), unopened);
+  if (link_ != nullptr && !unopened) SetLinkOptions();
+  socket_.async_connect(at, [this, self = shared_from_this(), endpoints = std::move(endpoints),
+                             refusals](const error_code& error) mutable {
     if (user_ == nullptr) return;
     loop_.Cancel(redial_);
-    if (error == asio::error::operation_aborted || (!error && !socket_.is_open())) {
+    const bool is_silent =
+        error == asio::error::operation_aborted || (!error && !socket_.is_open());
+    if (is_silent || (error && refusals > 0)) {
       std::ranges::rotate(endpoints, endpoints.begin() + 1);
-      return Dial(std::move(endpoints));
+      return Dial(std::move(endpoints), is_silent ? refusals : refusals - 1);
     }
     if (error) return Break(Error(Fault::kUnreachable, error.message()));
-    reached_ = at.address();
+    reached_ = endpoints.front().address();
+    // On a long link, TLS will take too long to be the first sign of life.
+    if (link_ != nullptr) last_heard_ = loop_.Now();
     StartTls(/*as_server=*/false);
     Guarded(&TlsChannel::Handshake);
-  };
-  asio::async_connect(socket_, endpoints, std::move(connected));
+  });
+}
+
+void TlsChannel::CrossLink(LinkTcp& link) { link_ = &link; }
+
+// TCP that takes each loss for congestion carries about 1.3 MB/s over 40 ms if one packet in 1,000
+// is lost. See journal/real-links.md.
+void TlsChannel::SetLinkOptions() {
+  constexpr std::string_view kBbr = "bbr";
+  const int socket = socket_.native_handle();
+  link_->lacks_bbr = setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kBbr.data(), kBbr.size()) != 0;
+  if (!link_->NeedsSmallPackets(loop_.Now())) return;
+  setsockopt(socket, IPPROTO_TCP, TCP_MAXSEG, &kSmallSegmentBytes, sizeof kSmallSegmentBytes);
+  if (!std::exchange(has_small_packets_, true)) ++link_->small_connections;
+}
+
+void TlsChannel::NoteSent(size_t bytes) {
+  if (link_ != nullptr && segment_bytes_ == 0) {
+    segment_bytes_ = InfoOf(socket_.native_handle()).tcpi_snd_mss;
+  }
+  if (const size_t packet = std::min(bytes, segment_bytes_); packet > largest_packet_) {
+    largest_packet_ = packet;
+    largest_packet_end_ = bytes_sent_ + packet;
+  }
+  bytes_sent_ += bytes;
+  WatchForStall();
+}
+
+void TlsChannel::CountRetransmissions() {
+  const uint32_t total = InfoOf(socket_.native_handle()).tcpi_total_retrans;
+  link_->retransmitted_packets += total - std::exchange(retransmitted_, total);
 }
 
 void TlsChannel::DoubtAddress() { HostNames::Of(loop_).Doubt(host_); }
@@ -252,10 +299,7 @@ void TlsChannel::SendCiphertext() {
   if (unsent_.empty() || socket_full_) return;
   const ssize_t count =
       send(socket_.native_handle(), unsent_.data(), unsent_.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
-  if (count > 0) {
-    bytes_sent_ += count;
-    WatchForStall();
-  }
+  if (count > 0) NoteSent(count);
   // Reading reports a broken connection, and first finds the alert that says why it broke.
   const bool broken = count < 0 && errno != EAGAIN && errno != EINTR;
   if (broken) shutdown(socket_.native_handle(), SHUT_RDWR);
@@ -291,7 +335,13 @@ void TlsChannel::LookForStall() {
   const std::pair progress(bytes_sent_ - unacknowledged, last_heard_);
   const bool moved = std::exchange(progress_, progress) != progress;
   looks_without_progress_ = moved ? 0 : looks_without_progress_ + 1;
+  if (link_ != nullptr) CountRetransmissions();
   if (unacknowledged == 0) return;
+  if (link_ != nullptr && looks_without_progress_ == kLooksAtAStall &&
+      largest_packet_ > kSmallSegmentBytes && progress.first < largest_packet_end_ &&
+      InfoOf(socket_.native_handle()).tcpi_retransmits > 0) {
+    link_->NoteStallOnLargePacket(loop_.Now());
+  }
   // The stall began before the last look that saw progress.
   if (looks_without_progress_ + 1 >= kLooksPerLimit)
     Fail(Fault::kUnreachable, "Connection timed out");
@@ -329,6 +379,7 @@ void TlsChannel::Break(const Error& why) {
 
 void TlsChannel::Close() {
   user_ = nullptr;
+  if (std::exchange(has_small_packets_, false)) --link_->small_connections;
   loop_.Cancel(redial_);
   if (stall_watch_) loop_.Cancel(*std::exchange(stall_watch_, std::nullopt));
   if (socket_.is_open()) {

@@ -5,6 +5,7 @@
 #include <boost/asio/ip/tcp.hpp>
 
 #include "core/system/host_port.h"
+#include "core/system/link_tcp.h"
 #include "core/system/openssl.h"
 #include "core/system/tls_credentials.h"
 
@@ -37,6 +38,8 @@ class TlsChannel : public std::enable_shared_from_this<TlsChannel> {
   // Own it through a shared pointer, and Close it before `user` goes.
   TlsChannel(AsioLoop& loop, TlsCredentials& credentials, User& user);
 
+  // Before Connect: the connection will cross the link, and tells `link` how it fares.
+  void CrossLink(LinkTcp& link);
   // Keeps trying while the address is silent. With `check_host`, the server's certificate must name
   // the host as well as being trusted.
   void Connect(HostPort to, bool check_host);
@@ -63,7 +66,11 @@ class TlsChannel : public std::enable_shared_from_this<TlsChannel> {
  private:
   using Endpoints = std::vector<boost::asio::ip::tcp::endpoint>;
 
-  void Dial(Endpoints endpoints);
+  // Begins with the first, and fails once `refusals` more have refused.
+  void Dial(Endpoints endpoints, size_t refusals);
+  void SetLinkOptions();
+  void NoteSent(size_t bytes);
+  void CountRetransmissions();
   void StartTls(bool as_server);
   void AwaitReadable();
   void Read();
@@ -95,6 +102,13 @@ class TlsChannel : public std::enable_shared_from_this<TlsChannel> {
   // At the last look: the bytes that had been acknowledged, and `last_heard_`.
   std::pair<uint64_t, Instant> progress_;
   int looks_without_progress_ = 0;
+  // Only across the link.
+  LinkTcp* link_ = nullptr;
+  bool has_small_packets_ = false;
+  size_t segment_bytes_ = 0;
+  size_t largest_packet_ = 0;
+  uint64_t largest_packet_end_ = 0;  // Of the first that was so large, in `bytes_sent_`.
+  uint32_t retransmitted_ = 0;
   BytesView received_;  // Ciphertext that OpenSSL has yet to take.
   Bytes unsent_;        // Ciphertext that the socket has yet to take.
   bool secured_ = false;

@@ -17,6 +17,32 @@ std::string Listed(const std::set<std::string>& names) {
   return ListText({names.begin(), names.end()});
 }
 
+std::list<Advice> AdviseOnTcp(const Report& report) {
+  std::set<std::string> without_bbr;
+  std::set<std::string> narrow_peers;
+  for (const NodeReport& node : report.nodes) {
+    for (const LinkReading& link : node.links) {
+      if (link.lacks_bbr && report.role.Is<roles::Primary>()) without_bbr.insert(node.name);
+      if (link.has_small_packets) narrow_peers.insert(link.peer);
+    }
+  }
+  std::list<Advice> advice;
+  if (!without_bbr.empty()) {
+    advice.push_back(
+        {Severity::kNote, "bbr",
+         fmt::format("The kernel refuses BBR to {}, so lost packets would slow shipping.",
+                     Listed(without_bbr)),
+         "Load tcp_bbr, and add bbr to net.ipv4.tcp_allowed_congestion_control."});
+  }
+  if (!narrow_peers.empty()) {
+    advice.push_back({Severity::kNote, "small-packets",
+                      fmt::format("Large packets to {} were lost, so small ones are sent.",
+                                  Listed(narrow_peers)),
+                      "Lower the MTU of the route to that site, or let its ICMP through."});
+  }
+  return advice;
+}
+
 }  // namespace
 
 std::list<Advice> AdviseOnLink(const Report& report) {
@@ -32,7 +58,7 @@ std::list<Advice> AdviseOnLink(const Report& report) {
       }
     }
   }
-  std::list<Advice> advice;
+  std::list<Advice> advice = AdviseOnTcp(report);
   for (const auto& [name, peer] : peers) {
     if (!peer.cut_off.empty()) {
       advice.push_back({Severity::kWarning, "detour",

@@ -6,7 +6,8 @@
 
 namespace harbor {
 
-// Names the nodes, of this cluster or of a peer, whose part of the link has failed.
+// Names the nodes, of this cluster or of a peer, whose part of the link has failed, and says what
+// hinders TCP there.
 std::list<Advice> AdviseOnLink(const Report& report);
 
 }  // namespace harbor

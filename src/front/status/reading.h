@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/base/checksum.h"
+#include "front/status/link_reading.h"
 #include "front/status/meter.h"
 
 namespace harbor {
@@ -26,8 +27,9 @@ struct NodeReading {
   std::optional<int64_t> clock_ahead_ms;
   std::optional<int64_t> peer_ahead_ms;
   std::optional<uint64_t> processes;  // DigestOfProcesses of its view.
+  Added<std::vector<LinkReading>> links;
   HARBOR_FIELDS(status, time_ms, rates, fill_rate, rebuild, certificate_expiry_ms, clock_ahead_ms,
-                peer_ahead_ms, processes);
+                peer_ahead_ms, processes, links);
 };
 
 struct GetNodeReading {

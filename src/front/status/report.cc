@@ -115,6 +115,7 @@ NodeReport ReportNode(const Survey& survey, NodeId id, const Member& member) {
   node.free_bytes = reading.status.free_bytes;
   node.problem = UnlessEmpty(reading.status.disk_problem);
   node.unwritable = node.problem.has_value();
+  if (reading.links) node.links = *reading.links;
   if (reading.status.detours) node.detours = *reading.status.detours;
   node.certificate_expiry_ms = reading.certificate_expiry_ms;
   if (reading.fill_rate >= 1) {

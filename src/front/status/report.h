@@ -42,6 +42,7 @@ struct NodeReport {
   std::optional<WallMs> certificate_expiry_ms;
   std::optional<std::string> machine;
   std::vector<DetourStatus> detours;
+  std::vector<LinkReading> links;
 };
 
 struct LogPeerReport {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "core/system/link_tcp.h"
+
 namespace harbor {
 
 Reporter::Reporter(Core& core, std::function<WallMs()> certificate_expiry)
@@ -23,6 +25,11 @@ NodeReading Reporter::Read() {
                                                    ? std::optional(certificate_expiry_())
                                                    : std::nullopt};
   reading.processes = DigestOfProcesses(core_.cluster().view());
+  reading.links.emplace();
+  for (const auto& [peer, tcp] : LinkTcps()) {
+    reading.links->push_back(
+        {peer, tcp.retransmitted_packets, tcp.lacks_bbr, tcp.small_connections > 0});
+  }
   if (!clock.agreed()) return reading;
   reading.clock_ahead_ms = WallNow() - clock.Civil();
   if (clock.Peer()) {

@@ -128,7 +128,13 @@ void AddNode(const Series& node, const NodeFigures& figures) {
   }
   for (const auto& [name, bytes] : bytes_sent) {
     node.With("peer", name)
-        .Counter("harbor_link_sent_bytes_total", bytes, "Batch bytes sent to the peer.");
+        .Counter("harbor_link_sent_bytes_total", bytes, "Batch bytes that the peer has confirmed.");
+  }
+  if (!figures.reading.links) return;
+  for (const LinkReading& link : *figures.reading.links) {
+    node.With("peer", link.peer)
+        .Counter("harbor_link_retransmitted_packets_total", link.retransmitted_packets,
+                 "Packets that TCP has sent to the peer again.");
   }
 }
 
