@@ -55,24 +55,4 @@ class HedgeTimer {
   Duration deviation_{};
 };
 
-// Keeps hedges few where they share a link. If all batches are late the link is the cause, and more
-// bytes would make it worse.
-class HedgeBudget {
- public:
-  HedgeBudget(double at_once, double per_receipt) : at_once_(at_once), per_receipt_(per_receipt) {}
-
-  void NoteReceipt() { spent_ = std::max(spent_ - per_receipt_, 0.0); }
-  // False, and nothing is spent, if no hedge is left.
-  bool Spend() {
-    if (spent_ + 1 > at_once_) return false;
-    ++spent_;
-    return true;
-  }
-
- private:
-  const double at_once_;
-  const double per_receipt_;
-  double spent_ = 0;  // And not yet earned back.
-};
-
 }  // namespace harbor

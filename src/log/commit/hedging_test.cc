@@ -29,19 +29,5 @@ TEST(HedgeTimer, BarelyHeedsOneStallButLearnsALongerTrip) {
   EXPECT_LT(timer.HedgeAfter(), 310ms);
 }
 
-TEST(HedgeBudget, IsEarnedBackByReceiptsAndNeverSavesMoreThanItsLimit) {
-  HedgeBudget budget(2, 0.5);
-  for (int i = 0; i < 100; ++i) {
-    budget.NoteReceipt();
-  }
-  EXPECT_TRUE(budget.Spend());
-  EXPECT_TRUE(budget.Spend());
-  EXPECT_FALSE(budget.Spend());
-  budget.NoteReceipt();
-  EXPECT_FALSE(budget.Spend());
-  budget.NoteReceipt();
-  EXPECT_TRUE(budget.Spend());
-}
-
 }  // namespace
 }  // namespace harbor

@@ -59,13 +59,16 @@ Task<> Bundler::Deliver(Bundle bundle) {
   HARBOR_CHECK(bundle.bytes_sent.size() == bundle.batches.size());
   PutBatches(bundle.batches, bundle.message);
   const size_t sent = std::min(bundle.message.batches.size(), bundle.bytes);
-  for (size_t i = 0; i < bundle.batches.size(); ++i) {
-    *bundle.bytes_sent[i] += bundle.batches[i].chunk.bytes.size() * sent / bundle.bytes;
+  std::vector<size_t> shares;
+  shares.reserve(bundle.batches.size());
+  for (const LandingBatch& batch : bundle.batches) {
+    shares.push_back(batch.chunk.bytes.size() * sent / bundle.bytes);
   }
   bundle.batches.clear();
   Task<Landed> call = network_.Call(bundle.lander, std::exchange(bundle.message, {}), kLandCall);
   Result<Landed> landed = co_await Try(std::move(call));
   for (size_t i = 0; i < bundle.receipts.size(); ++i) {
+    if (landed.ok()) *bundle.bytes_sent[i] += shares[i];
     if (!landed.ok()) {
       bundle.receipts[i].Set(landed.error());
     } else if (const auto refusal = landed->refused.find(i); refusal != landed->refused.end()) {

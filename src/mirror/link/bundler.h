@@ -15,7 +15,7 @@ class Bundler {
     LogId stream{};
     int64_t lag_ms = 0;
     LandingBatch batch;
-    std::shared_ptr<uint64_t> bytes_sent;  // Gets the batch's share of the message.
+    std::shared_ptr<uint64_t> bytes_sent;  // Gets the batch's share of an answered message.
   };
 
   // Both must outlive it.

@@ -139,8 +139,7 @@ Task<> Detours::Review(PeerWays& peer, Way& way, Address address) {
                                   address.empty() ? SomeFellows() : SomeDoors(peer, address));
     }
     if (offer) {
-      const Duration patience = std::max(LateAfter(peer), kDirectCallInRelayedOnes * offer->took);
-      if (!co_await AnswersDirectly(peer, way, offer->reached.address, patience)) {
+      if (co_await IsNeeded(peer, way, address, *offer)) {
         if (!way.detour()) {
           spdlog::warn("{} does not answer directly, so calls to it go through another node",
                        address.empty() ? peer.name : offer->reached.name + " of " + peer.name);
@@ -151,7 +150,7 @@ Task<> Detours::Review(PeerWays& peer, Way& way, Address address) {
       }
     } else if (way.detour()) {
       way.NoteNoRelay();
-      if (co_await AnswersDirectly(peer, way, way.detour()->reached.address, LateAfter(peer))) {
+      if (co_await AnswersDirectly(peer, way.detour()->reached.address, LateAfter(peer))) {
         way.GoDirect();
       }
     }
@@ -216,13 +215,25 @@ Task<std::optional<Detours::Offer>> Detours::FirstOffer(PeerWays& peer, Address 
   co_return std::nullopt;
 }
 
-// Not on the connection of the batches, where it would wait behind them.
-Task<bool> Detours::AnswersDirectly(PeerWays& peer, const Way& way, Address address,
-                                    Duration patience) {
+Task<bool> Detours::IsNeeded(PeerWays& peer, const Way& way, Address address, Offer offer) {
+  const Duration patience = std::max(LateAfter(peer), kDirectCallInRelayedOnes * offer.took);
+  if (way.detour()) co_return !co_await AnswersDirectly(peer, offer.reached.address, patience);
   const Instant asked_at = Now();
+  Gather<bool> direct;
+  direct.Add(0, AnswersDirectly(peer, offer.reached.address, patience + 2 * LateAfter(peer)));
+  auto answer = co_await direct.Next(asked_at + patience);
+  if (answer && *answer->result) co_return false;
+  // A burst may have filled the link since the relay answered. Then it cannot overtake that call.
+  if (!co_await FirstOffer(peer, address, std::vector(1, offer.relay))) co_return false;
+  if (!answer) answer = co_await direct.Next(Now());
+  co_return !(answer && *answer->result) && way.heard_at() < asked_at;
+}
+
+// Not on the connection of the batches, where it would wait behind them.
+Task<bool> Detours::AnswersDirectly(const PeerWays& peer, Address address, Duration patience) {
   const Result<Location> answer =
       co_await Try(direct_.Call(PeerAt(peer.name, address), Locate{}, {.timeout = patience}));
-  co_return !IsUnanswered(answer) || (!way.detour() && way.heard_at() > asked_at);
+  co_return !IsUnanswered(answer);
 }
 
 void Detours::HandleForwarding(RpcServer& server) {

@@ -58,7 +58,8 @@ class Detours final : public Network {
   static std::vector<Address> LastHeard(const PeerWays& peer, size_t most, const Address& but);
   static std::vector<Relay> SomeDoors(const PeerWays& peer, const Address& address);
   Task<std::optional<Offer>> FirstOffer(PeerWays& peer, Address address, std::vector<Relay> relays);
-  Task<bool> AnswersDirectly(PeerWays& peer, const Way& way, Address address, Duration patience);
+  Task<bool> IsNeeded(PeerWays& peer, const Way& way, Address address, Offer offer);
+  Task<bool> AnswersDirectly(const PeerWays& peer, Address address, Duration patience);
 
   Task<Reached> Answer(CheckLink request);
   Task<Bytes> Answer(ForwardToPeer request);

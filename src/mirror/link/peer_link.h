@@ -6,7 +6,9 @@
 #include "core/runtime/pace.h"
 #include "core/runtime/promise.h"
 #include "mirror/link/bundler.h"
+#include "mirror/link/copy_budget.h"
 #include "mirror/link/first_contacts.h"
+#include "mirror/link/link_window.h"
 #include "mirror/sites/abandoned_pause.h"
 #include "mirror/sites/peer_addresses.h"
 #include "mirror/sites/reign_news.h"
@@ -43,7 +45,7 @@ struct EarlyProbe {
 };
 
 // This server's way to one peer, shared by all of its logs: where the peer's nodes and landers
-// are, the bundles for those, and one rate budget.
+// are, the bundles for those, one window, and the budgets for its rate and for copies.
 class PeerLink {
  public:
   explicit PeerLink(Cluster& cluster)
@@ -97,6 +99,8 @@ class PeerLink {
   void SeekLander(const Peer& peer, LogId stream);
   ShipRounds& rounds() { return rounds_; }
   Bundler& bundler() { return bundler_; }
+  LinkWindow& window() { return window_; }
+  CopyBudget& copies() { return copies_; }
   // Waits until `bytes` may be sent. Logs get their turns in the order that they ask.
   Task<> Spend(uint64_t bytes_per_second, size_t bytes);
   // A batch above kFullCommitBytes needs one, from before it is read until its receipt.
@@ -130,6 +134,8 @@ class PeerLink {
   Pace budget_;
   Mutex spending_;
   Credit large_batches_{3, 6};
+  LinkWindow window_;
+  CopyBudget copies_;
   std::map<LogId, EarlyProbe> early_probes_;
   std::map<LogId, KnownLander> landers_;
   ShipRounds rounds_{cluster_.clock()};

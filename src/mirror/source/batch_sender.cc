@@ -26,6 +26,7 @@ constexpr Duration kMostPatience = 64s;
 // A probe makes the sink collect, prove its ownership and commit, and may need a new extent.
 constexpr int kPatienceInRoundTrips = 16;
 constexpr Duration kQuickLargeBatch = 1s;
+constexpr Duration kLongestQueue = 1s;
 constexpr Duration kEntryIsLate = 100ms;
 constexpr Duration kDoorDrainTime = 500ms;
 constexpr Duration kCheckInInterval = 500ms;
@@ -45,8 +46,7 @@ BatchSender::BatchSender(OpenLog& open_log, const Peer& peer, PeerLink& link,
       peer_(peer),
       link_(link),
       options_(options),
-      confirmed_(std::move(confirmed)),
-      window_(options.window_bytes) {}
+      confirmed_(std::move(confirmed)) {}
 
 Task<> BatchSender::Run(Terms terms) {
   HARBOR_CHECK(!running());
@@ -55,13 +55,14 @@ Task<> BatchSender::Run(Terms terms) {
   in_flight_.emplace(cluster_.network(), link_, terms_->sink, landers_, peer_.bytes_per_second,
                      bytes_sent_, *open_log_.context.node, cluster_.settings().logs);
   reader_.emplace(open_log_.context, open_log_.entries);
-  window_.Restart();
+  window_.emplace(link_.window(), options_.window_bytes);
   confirmed_through_ = 0;
   link_is_quick_ = sink_is_quiet_ = changing_address_ = false;
   Result<> ended = co_await Try(FirstOf(Send(), CollectReceipts(), CheckInWhileLanding(),
                                         FollowSink(), UntilProbeIsNeeded()));
   in_flight_.reset();
   reader_.reset();
+  window_.reset();
   *ended;
 }
 
@@ -70,15 +71,17 @@ Duration BatchSender::patience() const { return link_.AtLeast(patience_, kPatien
 bool BatchSender::WindowIsFull() const {
   if (in_flight_->size() == 0) return false;
   if (changing_address_) return true;
+  // The receipts of the node's other logs keep the window wide while this log's sink is slow.
+  if (Now() - in_flight_->oldest()->at > link_.LateAfter(kLongestQueue)) return true;
   // One large batch would fill the window, and leave the link idle while the sink commits it.
   const size_t oldest = in_flight_->oldest()->raw_bytes;
   const size_t exempt = link_is_quick_ && oldest > kFullCommitBytes ? oldest : 0;
-  return in_flight_->raw_bytes() - exempt >= window_.bytes() ||
+  return in_flight_->raw_bytes() - exempt >= window_->limit() ||
          in_flight_->size() >= kMaxBatchesInFlight;
 }
 
 size_t BatchSender::FullBatchBytes() const {
-  return std::min(options_.batch_bytes, window_.bytes() / 2 + 1);
+  return std::min(options_.batch_bytes, window_->batch_bytes());
 }
 
 Task<Chunk> BatchSender::NextChunk(Position term_end, size_t& raw_bytes) {
@@ -182,6 +185,7 @@ Task<> BatchSender::Send() {
     batch.time = clocks_.ForSink();
     NoteStage("ship_wait", 1ms * open_log_.executor.clock().AgeMs(batch.chunk.first_time_ms));
     terms_->next = std::max(terms_->next, batch.chunk.last + 1);
+    window_->NoteSent(raw_bytes);
     in_flight_->Send(std::move(batch), raw_bytes, std::move(large_turn));
     reader_->Advance(terms_->next);
   }
@@ -205,8 +209,12 @@ Task<> BatchSender::CollectReceipts() {
     if (round_trip < kLeastPatience / 2) patience_ = kLeastPatience;
     if (sent.raw_bytes > kFullCommitBytes) link_is_quick_ = round_trip < kQuickLargeBatch;
     const Duration lag = 1ms * open_log_.executor.clock().AgeMs(sent.first_time_ms);
-    window_.NoteLoad({open_log_.entries.bytes_appended(), round_trip, lag});
-    window_.OnReceipt(sent.raw_bytes, sent.on_link);
+    const uint64_t appended = open_log_.entries.bytes_appended();
+    window_->NoteReceipt({.bytes = sent.raw_bytes,
+                          .on_link = sent.on_link,
+                          .whole_trip = round_trip,
+                          .lag = lag,
+                          .appended_bytes = appended - std::exchange(appended_bytes_, appended)});
     pace_ = std::clamp<Duration>(Duration(receipt.pace_us), {}, 100ms);
     landed_ |= !sent.receipt;
     receipt_at_ = Now();
@@ -266,7 +274,7 @@ Task<bool> BatchSender::CheckInAt(Address sink, Position due, Instant deadline) 
 
 Duration BatchSender::StalledFor() const {
   if (in_flight_->size() == 0) return {};
-  return Now() - std::max(receipt_at_, in_flight_->oldest()->at);
+  return Now() - std::max({receipt_at_, in_flight_->oldest()->at, in_flight_->held_until()});
 }
 
 // While there is any doubt about the sink, a question waits at the peer for the log to move.
@@ -287,6 +295,7 @@ Task<> BatchSender::FollowSink() {
     } else if (StalledFor() >= patience()) {
       // If the peer still answers, the link may just be slow for a batch of this size.
       if (answered) patience_ = std::min(2 * patience_, kMostPatience);
+      if (!answered) window_->NoteTimeout();
       Fail(Fault::kTimeout, "the peer does not acknowledge batches");
     } else if (heir) {
       co_await Sleep(kSinkIsLate / 4);

@@ -4,7 +4,6 @@
 #include "mirror/source/backlog_reader.h"
 #include "mirror/source/batches_in_flight.h"
 #include "mirror/source/lag_meter.h"
-#include "mirror/source/window.h"
 #include "mirror/wire/clock_comparison.h"
 #include "mirror/wire/options.h"
 
@@ -68,18 +67,19 @@ class BatchSender {
   const std::function<void(Position)> confirmed_;
 
   Landers landers_{link_, peer_};
-  Window window_;
   LagMeter lag_{open_log_, peer_.name};
   ClockComparison clocks_{open_log_};
   const std::shared_ptr<uint64_t> bytes_sent_ = std::make_shared<uint64_t>();
   Instant receipt_at_{};
   Duration patience_ = kLeastPatience;  // Grows while the link is too slow to deliver a batch.
   Duration pace_{};
+  uint64_t appended_bytes_ = open_log_.entries.bytes_appended();  // By the last receipt.
   Address heir_;
 
   // While it runs.
   std::optional<Terms> terms_;
   std::optional<BacklogReader> reader_;
+  std::optional<LinkWindow::Share> window_;
   std::optional<BatchesInFlight> in_flight_;
   Position confirmed_through_ = 0;
   bool landed_ = false;         // Since the last check-in.

@@ -14,6 +14,8 @@ constexpr Duration kLongestBurst = 250ms;
 constexpr Duration kStayWithSink = 500ms;
 // A lander that is no later than this keeps its senders. While any have left, two streams commit.
 constexpr Duration kHiccup = 10ms;
+// The receipts of the node's other logs refill the budget for copies.
+constexpr Duration kBudgetInterval = 20ms;
 // Well below the conversation's patience.
 constexpr Duration kLongestCrossing = 1s;
 // For sending again if the sink moves. A larger batch is read from the log again.
@@ -46,6 +48,7 @@ void BatchesInFlight::Send(Batch batch, size_t raw_bytes, Credit::Loan large_tur
   }
   const Sent sent{last, batch.chunk.first_time_ms, raw_bytes, Now()};
   flying_.push_back(std::make_shared<Flying>(sent, std::move(large_turn), std::move(batch)));
+  flying_.back()->bytes = bytes;
   raw_bytes_ += raw_bytes;
   if (stream) {
     scope_.Spawn(LandOrSendOn(flying_.back(), *stream));
@@ -55,8 +58,7 @@ void BatchesInFlight::Send(Batch batch, size_t raw_bytes, Credit::Loan large_tur
 }
 
 Task<> BatchesInFlight::PayForCopy(Flying& flying) {
-  const size_t bytes = flying.batch->chunk.bytes.size();
-  if (flying.copies++ > 0) co_await link_.Spend(bytes_per_second_, bytes);
+  if (flying.copies++ > 0) co_await link_.Spend(bytes_per_second_, flying.bytes);
 }
 
 Task<Duration> BatchesInFlight::CallLander(FlyingPtr flying, GrantId grant, LogId stream) {
@@ -95,7 +97,7 @@ Task<> BatchesInFlight::LandOrSendOn(FlyingPtr flying, LogId stream) {
   const auto other = [&] {
     return asked.size() == 1 ? landers_.Choose(grant.streams, stream) : std::nullopt;
   };
-  flying->landing = true;
+  flying->landing = grant.id;
   ask(stream);
   const Instant crossed_at = Now() + TimeToCross();
   const HedgeTimer& timer = landers_.timer();
@@ -110,13 +112,19 @@ Task<> BatchesInFlight::LandOrSendOn(FlyingPtr flying, LogId stream) {
       landers_.NoteReceipt(round_trip);
       flying->sent.on_link = OnLink(round_trip, *answer->result);
       flying->landed = grant.id;
+    } else if (const Instant alike = flying->sent.at + link_.copies().LateAlikeUntil();
+               !answer && hedge_at != kNever && Now() < alike) {
+      const Duration longer = alike - hedge_at;
+      hedge_at += longer;
+      avoid_at += longer;
+      give_up_at = std::max(give_up_at, avoid_at) + longer;
     } else if (answer) {
       landers_.NoteFailure(asked[answer->tag].first);
       if (other()) ask(*other());
       // The grant may have been revoked, or may not be open yet at a new lander.
       if (answer->result.Is(Fault::kRefused)) SendToSinkThrough(flying->sent.last);
     } else if (std::exchange(hedge_at, kNever) != kNever) {
-      if (other() && landers_.SpendHedge()) ask(*other());
+      if (other() && link_.copies().Spend(flying->bytes)) ask(*other());
     } else if (std::exchange(avoid_at, kNever) != kNever) {
       landers_.NoteLate(stream);
     } else {
@@ -124,7 +132,7 @@ Task<> BatchesInFlight::LandOrSendOn(FlyingPtr flying, LogId stream) {
       SendToSinkThrough(flying->sent.last);
     }
   }
-  flying->landing = false;
+  flying->landing.reset();
   if (!HasLanded(*flying)) SendToSinkThrough(flying->sent.last);
   answered_.Notify();
 }
@@ -151,13 +159,45 @@ void BatchesInFlight::SendAgainToSink() {
   SendToSinkThrough(through);
 }
 
+Instant BatchesInFlight::held_until() const {
+  if (flying_.empty()) return {};
+  return flying_.front()->awaits_turn ? Now() : flying_.front()->held_until;
+}
+
+Task<> BatchesInFlight::UntilLanded(const Flying& flying) {
+  while (!HasLanded(flying)) {
+    co_await answered_.Wait();
+  }
+}
+
+Task<bool> BatchesInFlight::AwaitTurnAtSink(Flying& flying) {
+  // Under an earlier grant, the copy that is under way will not count.
+  const auto may_land = [&] { return flying.landing == grant_.id && !HasLanded(flying); };
+  while (may_land() && !link_.copies().Spend(flying.bytes)) {
+    co_await answered_.WaitFor(kBudgetInterval);
+  }
+  if (HasLanded(flying)) co_return false;
+  if (flying.copies == 0 || bytes_per_second_ == 0) {
+    ++flying.copies;
+    co_return true;
+  }
+  flying.awaits_turn = true;
+  co_await FirstOf(PayForCopy(flying), UntilLanded(flying));
+  flying.awaits_turn = false;
+  flying.held_until = Now();
+  co_return !HasLanded(flying);
+}
+
 Task<> BatchesInFlight::CallSink(FlyingPtr flying) {
   HARBOR_CHECK(flying->at_sink && flying->batch && !flying->sent.receipt);
   Mutex::Guard turn = co_await sink_order_.Lock();
-  co_await PayForCopy(*flying);
+  if (!co_await AwaitTurnAtSink(*flying)) {
+    flying->at_sink = false;
+    co_return;
+  }
   Chunk& chunk = flying->batch->chunk;
   if (IsTinyAndPlain(chunk)) CompressIfPlain(chunk);
-  *bytes_sent_ += chunk.bytes.size();
+  const size_t bytes = chunk.bytes.size();
   flying->batch->route.pass_on = IsDoor(sink_);
   Task<BatchReceipt> call = network_.Call(sink_.Owner(), *flying->batch, kBatchCall);
   if (flying->sent.raw_bytes > kMostKeptBytes) flying->batch.reset();
@@ -165,6 +205,7 @@ Task<> BatchesInFlight::CallSink(FlyingPtr flying) {
   const Instant asked = Now();
   auto receipt = co_await Try(std::move(call));
   if (receipt.ok()) {
+    *bytes_sent_ += bytes;
     flying->sent.on_link = OnLink(Now() - asked, 1us * receipt->held_us);
     flying->sent.receipt = std::move(*receipt);
   } else {
@@ -181,6 +222,7 @@ Task<BatchesInFlight::Sent> BatchesInFlight::TakeOldest() {
     co_await answered_.Wait();
   }
   const Sent sent = flying_.front()->sent;
+  link_.copies().NoteReceipt(flying_.front()->bytes, sent.on_link);
   flying_.front()->large_turn.reset();
   flying_.pop_front();
   HARBOR_CHECK(taken_through_ < sent.last && sent.last <= sent_through_);

@@ -6,7 +6,8 @@
 namespace harbor {
 
 // The batches of one conversation with a sink that no watermark covers yet. A small one goes to a
-// lander, to a second if that is late, and to the sink itself if neither will do.
+// lander, to a second if that is late, and to the sink itself if neither will do. While a copy
+// is still under way, another needs room in the link's CopyBudget.
 class BatchesInFlight {
  public:
   struct Sent {
@@ -18,7 +19,7 @@ class BatchesInFlight {
     Duration on_link{};  // The round trip, less the time that the peer took to commit it.
   };
 
-  // Every byte that crosses the link is added to `bytes_sent`. All that is passed by reference
+  // Every byte that the peer has answered is added to `bytes_sent`. All that is passed by reference
   // must outlive it, and `sink` and `bytes_per_second` are read anew at each use.
   BatchesInFlight(Network& network, PeerLink& link, const Location& sink, Landers& landers,
                   const uint64_t& bytes_per_second, std::shared_ptr<uint64_t> bytes_sent,
@@ -46,6 +47,8 @@ class BatchesInFlight {
   bool lands() const { return grant_ && Now() >= land_from_; }
   // Whether the sink itself has a batch that it has not answered.
   bool awaits_sink() const { return sink_calls_.size() > 0; }
+  // When the peer's rate limit last held up the oldest batch. That is no silence of the peer's.
+  Instant held_until() const;
   // Once `sink` has changed: sends it what the former one has not answered. Throws kNotOwner if
   // that includes a large batch.
   void SendAgainToSink();
@@ -56,8 +59,11 @@ class BatchesInFlight {
     Credit::Loan large_turn;
     std::optional<Batch> batch;     // A large one is kept only until it is sent.
     std::optional<GrantId> landed;  // Under which a lander has confirmed it.
+    size_t bytes = 0;               // On the link.
     size_t copies = 0;
-    bool landing = false;
+    bool awaits_turn = false;  // At the peer's rate limit.
+    Instant held_until{};
+    std::optional<GrantId> landing;  // Under which a copy is on its way to a lander.
     bool at_sink = false;
     std::optional<Error> failure;  // The sink's.
   };
@@ -71,6 +77,9 @@ class BatchesInFlight {
   // Yields how long the lander held it.
   Task<Duration> CallLander(FlyingPtr flying, GrantId grant, LogId stream);
   void SendToSinkThrough(Position last);
+  // Yields false if the batch has landed meanwhile.
+  Task<bool> AwaitTurnAtSink(Flying& flying);
+  Task<> UntilLanded(const Flying& flying);
   Task<> CallSink(FlyingPtr flying);
 
   Network& network_;

@@ -10,14 +10,11 @@ constexpr Duration kFailedFor = 250ms;
 // Two landers that are both so far overdue are no better than the sink.
 constexpr HedgeTimer::Rules kHedgeRules{
     .first_delay = 250ms, .give_up_after = 4, .give_up_after_with_many_logs = 8};
-// Enough for all that is in flight when a lander falls silent.
-constexpr double kHedgesAtOnce = 24;
-constexpr double kHedgesPerReceipt = 0.05;
 
 }  // namespace
 
 Landers::Landers(PeerLink& link, const Peer& peer)
-    : link_(link), peer_(peer), timer_(kHedgeRules), budget_(kHedgesAtOnce, kHedgesPerReceipt) {}
+    : link_(link), peer_(peer), timer_(kHedgeRules) {}
 
 void Landers::Prepare(std::span<const LogId> streams) {
   for (const LogId stream : streams) {
@@ -41,10 +38,7 @@ std::optional<LogId> Landers::Choose(std::span<const LogId> streams, std::option
   return best;
 }
 
-void Landers::NoteReceipt(Duration round_trip) {
-  timer_.NoteReceipt(round_trip);
-  budget_.NoteReceipt();
-}
+void Landers::NoteReceipt(Duration round_trip) { timer_.NoteReceipt(round_trip); }
 
 void Landers::NoteLate(LogId stream) {
   PeerLink::KnownLander& lander = link_.LanderOf(stream);

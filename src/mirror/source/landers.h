@@ -23,8 +23,6 @@ class Landers {
   void NoteFailure(LogId stream);
 
   const HedgeTimer& timer() const { return timer_; }
-  // Whether a late batch may be sent to the other lander.
-  bool SpendHedge() { return budget_.Spend(); }
 
  private:
   struct Known {
@@ -38,7 +36,6 @@ class Landers {
   const Peer& peer_;
   std::map<LogId, Known> known_;
   HedgeTimer timer_;
-  HedgeBudget budget_;
 };
 
 }  // namespace harbor

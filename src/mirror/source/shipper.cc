@@ -301,11 +301,10 @@ Task<> Shipper::Seed(SinkState sink, Filter filter) {
       seeded_at_ = Now();
     }
     co_await link_.Spend(peer_.bytes_per_second, bytes);
-    seed_bytes_ += bytes;
     const CallOptions call{Priority::kRepair, window.TimeoutFor(bytes)};
     // Called here, since a coroutine would send it only once it is awaited.
     Task<Empty> receipt = cluster_.network().Call(sink_->Owner(), piece, call);
-    window.Add(bytes, NoteReach(std::move(receipt), piece.newest.position));
+    window.Add(bytes, NoteReach(std::move(receipt), bytes, piece.newest.position));
   }
   while (!window.empty()) {
     co_await window.AwaitOldest();
@@ -314,8 +313,9 @@ Task<> Shipper::Seed(SinkState sink, Filter filter) {
 }
 
 // A sink that has taken a piece is not whole before its log reaches the piece's newest entry.
-Task<Empty> Shipper::NoteReach(Task<Empty> receipt, Position newest) {
+Task<Empty> Shipper::NoteReach(Task<Empty> receipt, size_t bytes, Position newest) {
   co_await receipt;
+  seed_bytes_ += bytes;
   open_log_.SetSeedReach(peer_.name, newest);
   co_return {};
 }

@@ -49,7 +49,7 @@ class Shipper {
   Position FirstShippable(const SinkState& sink) const;
   [[noreturn]] void Refuse(Obstacle obstacle, const std::string& why);
   Task<> Seed(SinkState sink, Filter filter);
-  Task<Empty> NoteReach(Task<Empty> receipt, Position newest);
+  Task<Empty> NoteReach(Task<Empty> receipt, size_t bytes, Position newest);
   void OnReceipt(Position position);
   void MoveWatermark(std::optional<WatermarkMove> move);
   Instant moved_at() const { return std::max(seeded_at_, sender_.receipt_at()); }

@@ -1,4 +1,4 @@
-#include "mirror/source/window.h"
+#include "mirror/link/window.h"
 
 #include <gtest/gtest.h>
 

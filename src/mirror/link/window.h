@@ -8,24 +8,26 @@
 
 namespace harbor {
 
-// How many bytes one log may have in flight. While receipts are slow, it settles where each log
-// keeps the same small amount queued, so that logs share a full link evenly and a backlog does not
-// stand in network buffers, where it would time out and be sent again.
+// How many bytes one node may have in flight to a peer. While receipts are slow, it settles where
+// each node keeps the same small amount queued, so that nodes share a full link evenly and a
+// backlog does not stand in network buffers, where it would time out and be sent again.
 //
 // Slow receipts may also mean that the link has become longer. Only an empty queue tells which, so
-// all logs with a backlog and slow receipts let it drain together, on a tick of the wall clock, and
-// then time the link afresh.
+// all nodes with a backlog and slow receipts let it drain together, on a tick of the wall clock,
+// and then time the link afresh.
 //
-// Busy nodes make receipts slow too, and a narrow window would not make those quicker. So a log
+// Busy nodes make receipts slow too, and a narrow window would not make those quicker. So a node
 // bears much more delay before it gives up the width that its present writes need. See
 // journal/twice-the-peak.md.
 class Window {
  public:
   explicit Window(size_t most_bytes) : most_(static_cast<double>(most_bytes)) { Restart(); }
 
-  // After a break, every log may have a backlog at once.
-  void Restart() {
-    bytes_ = std::min(most_, 4 * kQueuedBytes);
+  void set_most_bytes(size_t bytes) { most_ = static_cast<double>(bytes); }
+  // After a break, every node may have a backlog at once. After an outage all do, and the link may
+  // have come back thinner.
+  void Restart(bool after_outage = false) {
+    bytes_ = std::min(most_, after_outage ? kQueuedBytes / 4 : 4 * kQueuedBytes);
     drain_.reset();
   }
   size_t bytes() const {
@@ -33,7 +35,7 @@ class Window {
   }
 
   struct Load {
-    uint64_t appended_bytes = 0;  // By the log, in all.
+    uint64_t appended_bytes = 0;  // By its logs, in all.
     Duration whole_trip{};        // Of the last batch, with its time at the sink.
     Duration lag{};
   };
@@ -59,10 +61,15 @@ class Window {
     // The first batches after a drain find the queue empty, whatever the window's size.
     if (now - round_trip < refilled_at_) return;
     const std::chrono::duration<double> quick = unloaded_ + kSlack;
-    const double target =
-        round_trip <= quick
-            ? 2 * bytes_
-            : std::max(bytes_ * (quick / round_trip) + kQueuedBytes, BytesToKeepUp(round_trip));
+    // Narrowing the part that is not used would not shorten the queue.
+    if (round_trip > quick + kSlackToKeepUp) {
+      bytes_ = std::min(bytes_, std::max({last_round_bytes_, round_bytes_, kQueuedBytes}));
+    }
+    // On a thin link, even that small amount from each node would be seconds of queue.
+    const double queued = kQueuedBytes * std::min(1.0, (quick + kSlackToKeepUp) / round_trip);
+    const double target = round_trip <= quick ? 2 * bytes_
+                                              : std::max(bytes_ * (quick / round_trip) + queued,
+                                                         BytesToKeepUp(round_trip));
     // A whole window's receipts move it all the way.
     const double weight = std::min(static_cast<double>(batch_bytes) / bytes_, 1.0);
     // A window that is not used proves nothing about the link.
@@ -112,7 +119,7 @@ class Window {
   static constexpr double kRateMargin = 1.5;
   static constexpr Duration kTripMargin = 100ms;
   static constexpr Duration kRateTime = 500ms;
-  // A log that lags less is keeping up, and a drain would only add to its lag.
+  // A node that lags less is keeping up, and a drain would only add to its lag.
   static constexpr Duration kLeastLagToDrain = 1s;
   // A drain leaves a full link idle for about two round trips.
   static constexpr Duration kDrainInterval = 4s;
@@ -125,11 +132,11 @@ class Window {
   double bytes_ = 0;
   Load load_{.lag = kLeastLagToDrain};
   Instant load_at_{};
-  double rate_ = 0;         // Of the log's entries, in bytes a second.
+  double rate_ = 0;         // Of its logs' entries, in bytes a second.
   Duration unloaded_ = 1h;  // The shortest round trip since the last drain.
   std::optional<Drain> drain_;
   Instant refilled_at_{};
-  // Drains go by the shortest ever. A log that has taken a queue for distance finds its receipts
+  // Drains go by the shortest ever. A node that has taken a queue for distance finds its receipts
   // quick, and must drain all the same.
   Duration best_ = 1h;
   Instant last_at_best_{};

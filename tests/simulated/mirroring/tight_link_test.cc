@@ -1,0 +1,212 @@
+// A link that has little to spare, or takes long, carries each byte about once.
+
+#include <gtest/gtest.h>
+
+#include "core/runtime/promise.h"
+#include "mirror/wire/messages.h"
+#include "testkit/simulator/scenario.h"
+
+namespace harbor::simulate {
+namespace {
+
+using Message = Scenario::Message;
+using Fate = Scenario::Fate;
+
+// Its logs take turns at a steady stream of writes.
+class LoadedPair : public Scenario {
+ public:
+  static constexpr size_t kValueBytes = 8 * kKiB;
+
+  LoadedPair(uint32_t logs, uint64_t bytes_per_second)
+      : Scenario(PlanFor(logs)), gap_(kValueBytes * 1'000'000 / bytes_per_second) {
+    RunFor(8s);
+    intercept = [this](const Message& message) {
+      const bool ships = message.method == Land::kMethod || message.method == Batch::kMethod;
+      if (ships && CrossesLink(message)) shipped_bytes_ += message.request.size();
+      if (message.method.ends_with(".forward")) ++forwarded_calls_;
+      return Fate{};
+    };
+  }
+
+  void WriteFor(Duration time) {
+    for (const Instant end = Now() + time; Now() < end; RunFor(gap_)) {
+      const LogId log = logs()[writes_++ % logs().size()];
+      std::ignore = Start(writers_, clients().Send(primary(), log, Request::kBlindWrite));
+    }
+  }
+
+  Duration WorstLag() {
+    int64_t worst_ms = 0;
+    for (Node& node : primary().nodes()) {
+      const auto entered = node.machine.Enter();
+      for (LogStatus& log : node.core->Status().logs) {
+        worst_ms = std::max(worst_ms, log.peers["dr"].lag_ms.value_or(0));
+      }
+    }
+    return 1ms * worst_ms;
+  }
+
+  Duration WriteUntilLagIsBelow(Duration lag, Duration limit) {
+    const Instant began = Now();
+    while (WorstLag() >= lag && Now() < began + limit) {
+      WriteFor(100ms);
+    }
+    return Now() - began;
+  }
+
+  Duration WriteUntilALogShips() {
+    const Instant began = Now();
+    for (const size_t before = shipped_bytes_; shipped_bytes_ == before && Now() < began + 10s;) {
+      WriteFor(1ms);
+    }
+    return Now() - began;
+  }
+
+  size_t forwarded_calls() const { return forwarded_calls_; }
+  double CopiesOfEachValue() const {
+    return static_cast<double>(shipped_bytes_) / static_cast<double>(writes_ * kValueBytes);
+  }
+
+ private:
+  static Plan PlanFor(uint32_t logs) {
+    Plan plan = MakePlan();
+    plan.sites[1].nodes = 6;
+    plan.logs = logs;
+    plan.every_value_bytes = kValueBytes;
+    plan.expiring_share = 0;
+    plan.options.open_log.extent_bytes = kMiB;
+    plan.options.blocks.journal_bytes = kMiB;
+    plan.engine.buffer_bytes = 64 * kMiB;
+    return plan;
+  }
+
+  const Duration gap_;
+  size_t writes_ = 0;
+  size_t shipped_bytes_ = 0;
+  size_t forwarded_calls_ = 0;
+  Scope writers_;
+};
+
+struct Outage {
+  uint32_t logs;
+  uint64_t load;  // Bytes a second.
+  double spare;   // The part of that which the link can carry besides.
+  Duration cut;
+  double slack = 1.25;  // Over the time that the link needs for the values alone.
+};
+
+class TightLink : public testing::TestWithParam<Outage> {};
+INSTANTIATE_TEST_SUITE_P(
+    , TightLink,
+    testing::Values(Outage{64, 320'000, 0.5, 10s}, Outage{5, 1'600'000, 0.27, 2s},
+                    Outage{5, 1'600'000, 2, 6s},
+                    // The logs' heartbeats and questions take a tenth of this one.
+                    Outage{16, 60'000, 0.5, 10s, 1.5}),
+    [](const auto& info) {
+      return fmt::format("{}LogsAfter{}s", info.param.logs, info.param.cut / 1s);
+    });
+
+TEST_P(TightLink, CatchesUpAboutAsFastAsItCanCarry) {
+  const auto [logs, load, spare, cut, slack] = GetParam();
+  LoadedPair pair(logs, load);
+  sim::Fabric& fabric = pair.world().fabric();
+  pair.WriteFor(3s);
+  const double need = static_cast<double>(load) * pair.CopiesOfEachValue();
+  fabric.between_sites.bytes_per_second = static_cast<uint64_t>(need * (1 + spare));
+  pair.WriteFor(1s);
+  // A link that is down carries nothing, though the fabric would count it as carried.
+  const auto count = pair.intercept;
+  pair.intercept = [](const Message& message) {
+    return Fate{.lost = message.from.site != message.to.site};
+  };
+  pair.WriteFor(cut);
+  pair.intercept = count;
+  // A call that was lost has to time out, much as TCP has to send again.
+  const Duration pause = pair.WriteUntilALogShips();
+  EXPECT_LT(pause, 2500ms);
+  const Duration took = pair.WriteUntilLagIsBelow(1s, 60s);
+  const double least_seconds = ((cut + pause) / 1.0s) / spare;
+  EXPECT_LT(took / 1.0s, slack * least_seconds);
+  EXPECT_EQ(pair.forwarded_calls(), 0);
+  pair.Finish();
+}
+
+TEST(NarrowLink, ThatNarrowsBelowTheLoadIsSentFewCopies) {
+  LoadedPair pair(10, 1'000'000);
+  pair.WriteFor(3s);
+  pair.world().fabric().between_sites.bytes_per_second = 500'000;
+  pair.WriteFor(6s);
+  pair.world().fabric().between_sites.bytes_per_second = 2'000'000;
+  // The backlog needs 3.4 s, and what is already queued still crosses at the old rate.
+  EXPECT_LT(pair.WriteUntilLagIsBelow(500ms, 30s), 6s);
+  EXPECT_LT(pair.CopiesOfEachValue(), 1.12);
+  pair.Finish();
+}
+
+// Each large batch pays for seconds of the limit, and the copies of small ones wait behind that.
+TEST(RateLimit, HoldingUpACopyIsNotTakenForThePeersSilence) {
+  Plan plan = MakePlan();
+  plan.ship_bytes_per_second = 64 * kKiB;
+  plan.every_value_bytes = 300 * kKiB;
+  plan.options.open_log.heartbeat_interval = 300ms;
+  plan.options.mirror.batch_bytes = 200;
+  Scenario scenario(plan);
+  scenario.RunFor(5s);
+  size_t large_batches = 0;
+  scenario.intercept = [&](const Message& message) {
+    if (CrossesLink(message) && message.request.size() > 300 * kKiB) ++large_batches;
+    // So each small batch needs a copy for the sink.
+    return Fate{.lost = message.method == Land::kMethod};
+  };
+  Position last = 0;
+  for (int i = 0; i < 6; ++i) {
+    last = scenario.Write();
+    scenario.RunFor(700ms);
+  }
+  const Instant began = Now();
+  scenario.AwaitWatermark(last);
+  EXPECT_EQ(large_batches, 6);
+  EXPECT_LT(Now() - began, 6 * 300 / 64 * 1s);
+  scenario.Finish();
+}
+
+class LongLink : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(MillisecondsEachWay, LongLink, testing::Values(300, 500, 700));
+
+TEST_P(LongLink, ShipsWithALagOfAboutItsRoundTripThroughRestarts) {
+  const Duration one_way = 1ms * GetParam();
+  LoadedPair pair(5, 200'000);
+  pair.world().fabric().between_sites.latency = one_way;
+  for (Site& site : pair.sites()) {
+    SCOPED_TRACE(site.name());
+    for (Node& node : site.nodes()) {
+      site.Boot(node);
+    }
+    pair.RunFor(20s);
+    pair.WriteFor(5s);
+    for (int look = 0; look < 50; ++look) {
+      pair.WriteFor(200ms);
+      ASSERT_LT(pair.WorstLag(), 2 * one_way + 200ms) << pair.Describe();
+    }
+  }
+  EXPECT_LT(pair.CopiesOfEachValue(), 1.12);
+  pair.Finish();
+}
+
+TEST_P(LongLink, AndSlowMessagesWithinTheSitesTooLetALogOpenAndShip) {
+  Scenario scenario;
+  scenario.AwaitWatermark(scenario.Write());
+  scenario.intercept = [delay = 1ms * GetParam()](const Message&) { return Fate{.delay = delay}; };
+  for (Node& node : scenario.dr().nodes()) {
+    scenario.dr().Boot(node);
+  }
+  scenario.RunFor(1s);
+  ASSERT_TRUE(scenario.RunUntil([&] { return scenario.dr().Owner(Scenario::kLog); }, 120s))
+      << scenario.Describe();
+  const Position written = scenario.Write();
+  scenario.AwaitWatermark(written);
+  scenario.Finish();
+}
+
+}  // namespace
+}  // namespace harbor::simulate
