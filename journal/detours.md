@@ -24,7 +24,7 @@ Only the last was built. The others were weighed on paper.
 
 `Detours` sees every call that names a peer. After 500 ms of silence, from the whole peer or from one address, it asks for a second opinion.
 For the whole peer it asks three nodes of its own site. For one address it asks the two nodes of the peer that answered last.
-If one of them gets an answer from a node, this node calls *that same node* directly, and waits five times as long. Only if that fails does it take the detour.
+If one of them gets an answer from a node, this node calls *that same node* directly, and waits five times as long. It takes the detour only if that fails while the relay answers once more.
 
 - **A cut of the whole link** finds no relay. A node that is itself in silence says no without trying, so the questions stay within the site.
 - **A full or long link** delays both calls alike. The direct one goes on the connection for reads, so it does not wait behind this node's batches.

@@ -16,7 +16,7 @@ Shipping is to be redesigned, so that a batch leaves before its replies and othe
 | `DecideShipping` | From a sink's answer to the next state. A table of 23 cases tests it. | None |
 | `PeerProgress` | The state (probing, seeding, streaming or blocked), and the move of the watermark that each answer, receipt and ending calls for | None |
 | `Watermarks` | One record for each peer, with four moves: set, raise, clear and withdraw. Only `OpenLog::MoveWatermark` applies one. | None |
-| `HedgeTimer`, `HedgeBudget` | When to hedge and to give up, and how many hedges may go | None |
+| `HedgeTimer`, `HedgeBudget` (since [replaced](one-window.md)) | When to hedge and to give up, and how many hedges may go | None |
 | `Shipper` | The calls, and the pauses between them | All |
 
 In the redesign a receipt may come by way of a lander. It then enters at `PeerProgress::OnReceipt`, which asserts that a conversation is streaming. What another node says of a watermark must permit no trim, so it must not become a `WatermarkMove`.

@@ -64,6 +64,14 @@ tcp_info InfoOf(int socket) {
   return info;
 }
 
+// TCP doubles its pause between tries, so it would stay silent after a cut for up to as long again.
+void LimitBackoff(int socket) {
+  constexpr int kTcpRtoMaxMs = 44;  // From Linux 6.15 on.
+  constexpr int kLongestPauseMs = 1000;
+  if (4us * InfoOf(socket).tcpi_rtt > 1ms * kLongestPauseMs) return;
+  setsockopt(socket, IPPROTO_TCP, kTcpRtoMaxMs, &kLongestPauseMs, sizeof kLongestPauseMs);
+}
+
 const X509* VerifiedRoot(const SSL* ssl) {
   const auto* chain = SSL_get0_verified_chain(ssl);
   return sk_X509_num(chain) > 0 ? sk_X509_value(chain, sk_X509_num(chain) - 1) : nullptr;
@@ -118,7 +126,10 @@ void TlsChannel::Dial(Endpoints endpoints, size_t refusals) {
     if (error) return Break(Error(Fault::kUnreachable, error.message()));
     reached_ = endpoints.front().address();
     // On a long link, TLS will take too long to be the first sign of life.
-    if (link_ != nullptr) last_heard_ = loop_.Now();
+    if (link_ != nullptr) {
+      last_heard_ = loop_.Now();
+      LimitBackoff(socket_.native_handle());
+    }
     StartTls(/*as_server=*/false);
     Guarded(&TlsChannel::Handshake);
   });

@@ -216,7 +216,7 @@ Task<std::optional<Detours::Offer>> Detours::FirstOffer(PeerWays& peer, Address 
 }
 
 Task<bool> Detours::IsNeeded(PeerWays& peer, const Way& way, Address address, Offer offer) {
-  const Duration patience = std::max(LateAfter(peer), kDirectCallInRelayedOnes * offer.took);
+  const Duration patience = std::max(LateAfter(peer) / 2, kDirectCallInRelayedOnes * offer.took);
   if (way.detour()) co_return !co_await AnswersDirectly(peer, offer.reached.address, patience);
   const Instant asked_at = Now();
   Gather<bool> direct;

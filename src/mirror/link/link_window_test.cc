@@ -42,7 +42,7 @@ TEST(LinkWindow, BeginsNarrowAfterAnOutage) {
   LinkWindow link;
   const size_t usual = LinkWindow::Share(link, kMost).limit();
   LinkWindow::Share(link, kMost).NoteTimeout();
-  EXPECT_LT(LinkWindow::Share(link, kMost).limit(), usual / 8);
+  EXPECT_LT(LinkWindow::Share(link, kMost).limit(), usual / 4);
 }
 
 }  // namespace

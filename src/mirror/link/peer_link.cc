@@ -55,7 +55,10 @@ Task<Location> PeerLink::Find(Peer peer, Locate request) {
 }
 
 Task<> PeerLink::AwaitEndOfSilence(const Peer& peer) {
-  const std::vector<Address> known = AddressesOf(peer);
+  std::vector<Address> known = AddressesOf(peer);
+  // A second knock at one address would only share the first one's call.
+  std::ranges::sort(known);
+  known.erase(std::ranges::unique(known).begin(), known.end());
   for (const Instant give_up = Now() + kSilenceWait; silence_;) {
     if (Now() >= give_up) throw Error(*silence_);
     // It does not wait for the last knock, which across a cut link ends only with its timeout.

@@ -27,7 +27,7 @@ class Window {
   // After a break, every node may have a backlog at once. After an outage all do, and the link may
   // have come back thinner.
   void Restart(bool after_outage = false) {
-    bytes_ = std::min(most_, after_outage ? kQueuedBytes / 4 : 4 * kQueuedBytes);
+    bytes_ = std::min(most_, after_outage ? kQueuedBytes / 2 : 4 * kQueuedBytes);
     drain_.reset();
   }
   size_t bytes() const {

@@ -72,7 +72,8 @@ bool BatchSender::WindowIsFull() const {
   if (in_flight_->size() == 0) return false;
   if (changing_address_) return true;
   // The receipts of the node's other logs keep the window wide while this log's sink is slow.
-  if (Now() - in_flight_->oldest()->at > link_.LateAfter(kLongestQueue)) return true;
+  const Duration age = Now() - in_flight_->oldest()->at;
+  if (age > link_.copies().LateAlikeUntil() + kLongestQueue) return true;
   // One large batch would fill the window, and leave the link idle while the sink commits it.
   const size_t oldest = in_flight_->oldest()->raw_bytes;
   const size_t exempt = link_is_quick_ && oldest > kFullCommitBytes ? oldest : 0;
