@@ -37,6 +37,11 @@ Seconds until the worst lag is low again, in `tight_link_test.cc`. One run each,
 - That copies explain the short cut. They were the smaller part. With 27% to spare, each second before shipping resumes costs nearly four more, and a call that the cut has caught waits for its timeout or for TCP.
 - That the log's limit of a second could go by the round trip of its questions. That is forgotten after 5 s with no question, and at 700 ms each way the limit then added 400 ms of lag.
 
+## A test that rested on the waste
+
+`UnevenCatchUp.KeepsWhatAConsistentPromotionNeeds` started its second log 80 s late, which was 7 s after the first had made the disks tight. Three needless timeouts had cost the first log 16 s.
+Without them, 80 s made the second log count as stuck, which is a known limit. The test now starts it 64 s late, and asserts that the first is being held back by then.
+
 ## Left
 
 - The link of 90 kB/s takes 1.4 times what its values need. Each log's heartbeats and questions are a large part of it.

@@ -17,6 +17,7 @@ The last column is one run each, on crowded cores.
   Waiting for Linux's own probing would need a setting on each host, and would slow the recovery from every cut. A wrong guess costs about 2% more bytes.
 - **A long round trip.** A dial was given up after 1 s, so no connection could be made over a longer one. It now has 2 s, and Linux's first retry keeps the tries a second apart. A completed dial counts as a sign of life, since TLS takes as long again.
 - **TCP's pause between tries** is limited to 1 s where the kernel allows it. It doubles, so after a cut of 2 s the next try came at about 3.6 s.
+  With 27% to spare, DR was current 14 s after such a cut, against 16 s without the limit and 18 to over 24 s on 0.4.1. The link alone needs 7.4 s. One run each.
 - **The link's rate** counts only bytes that the peer has answered.
 
 `testkit/testbed/wan.py` is such a wire, and `test_real_link.py` uses it. It is written in Python, so it is for faults and not for speed.

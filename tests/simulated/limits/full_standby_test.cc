@@ -260,7 +260,11 @@ class UnevenCatchUp : public testing::Test {
 
 TEST_F(UnevenCatchUp, KeepsWhatAConsistentPromotionNeeds) {
   Site& dr = scenario_.dr();
-  HealWithLog1LateBy(80s);
+  // Log 1 begins some seconds after log 0 has made the disks tight. Much later, it would be stuck.
+  HealWithLog1LateBy(64s);
+  scenario_.RunFor(63s);
+  ASSERT_NE(scenario_.Status(scenario_.primary()).peers["dr"].problem.find("full"),
+            std::string::npos);
   for (int seconds = 0; scenario_.Status(dr).first < last_ / 4; ++seconds) {
     ASSERT_LT(seconds, 300);
     scenario_.RunFor(1s);
