@@ -755,6 +755,8 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [A scan did not hear of a move between two of its nodes](second-scan-on-a-connection-misses-a-move.md)
 - [A rate in megabits was read as megabytes](megabits-are-read-as-megabytes.md)
 - [A node that lost only the link kept its logs from DR](node-without-the-link-strands-its-logs.md)
+- [After one cut, many logs jammed a thin link](many-logs-jam-a-thin-link.md)
+- [Loss, a small MTU or a long round trip stopped shipping](lossy-narrow-or-long-paths-stop-shipping.md)
 - [Stopping a standby's lander closed every log of its stream](stopping-lander-closes-every-log.md)
 - [A stopping node stranded a log](stopping-node-strands-a-log.md)
 - [A node whose calls all failed, to etcd too, was never marked down](node-that-cannot-call-etcd-either-stays-up.md)
