@@ -80,12 +80,15 @@ TEST_P(TornStripe, IsDroppedOrElseSurvivesFourMoreLosses) {
   Scenario scenario(QuietSite(kWide, 16));
   Site& site = scenario.primary();
   scenario.Write(3);
+  // A landing stream's stripes have a shorter code.
+  const bool lands = scenario.monitor().grants(site).GrantOf(kLog).is_own();
+  const size_t decodes_from = lands ? kWide.k - kWide.m : kWide.k;
   const std::vector<Node*> reached = TearStripe(scenario, site, GetParam());
   site.BootStopped();
 
   scenario.ReadAll(site);
   const size_t kept = site.ledger(kLog).Writes() - 3;
-  if (GetParam() < kWide.k) EXPECT_EQ(kept, 0);
+  if (GetParam() < decodes_from) EXPECT_EQ(kept, 0);
   if (GetParam() >= kWide.width()) EXPECT_EQ(kept, 1);
   scenario.Owner(site).machine.Crash();
   for (size_t i = 0; i < std::min<size_t>(reached.size(), kWide.m); ++i) {

@@ -1,5 +1,6 @@
 // All of a peer's nodes are replaced while the link is cut.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "testkit/simulator/scenario.h"
@@ -38,6 +39,18 @@ TEST(ReplacedPeer, ThatIsThePrimaryIsFoundByItsStandby) {
   scenario.RunFor(60s);
   // Until then the standby could trim nothing.
   EXPECT_GE(scenario.Status(scenario.dr()).peers["primary"].watermark, last);
+}
+
+// The primary tells only its peers where it is, and in a ring the last site is none of those.
+TEST(OpenBug, TheLastSiteOfARingLosesAReplacedPrimary) {
+  Scenario scenario(MakePlan(Topology::kRing));
+  scenario.RunFor(5s);
+  scenario.world().fabric().Cut("primary", "far");
+  ReplaceBehindACut(scenario, scenario.primary());
+  const Position last = scenario.Write();
+  scenario.RunFor(60s);
+  const auto watermark = scenario.Status(scenario.sites().back()).peers["primary"].watermark;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(watermark, last), "watermark");
 }
 
 }  // namespace

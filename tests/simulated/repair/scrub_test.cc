@@ -33,9 +33,13 @@ TEST_P(ScrubOfASite, MakesUpTheTurnsThatFellDueWhileItWasOff) {
   Site& site = scenario.primary();
   scenario.Write(40);
   std::set<CopyId> unchecked;
-  auto directory = scenario.Attempt(ReadDirectory(site, kLog));
-  for (const Segment& segment : directory->state.segments) {
-    unchecked.insert(segment.extent);
+  // How many extents those writes fill depends on timing.
+  for (int more = 0; unchecked.size() < 15 && more < 20; ++more) {
+    if (more > 0) scenario.Write();
+    auto directory = scenario.Attempt(ReadDirectory(site, kLog));
+    for (const Segment& segment : directory->state.segments) {
+      unchecked.insert(segment.extent);
+    }
   }
   ASSERT_GE(unchecked.size(), 15);
   const Instant due = Now() + kPeriod;

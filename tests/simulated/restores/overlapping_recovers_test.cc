@@ -114,7 +114,8 @@ TEST_P(KilledRecover, IsFinishedWithTheNodesThatItsFileListed) {
   {
     Gather<> command;
     command.Add(0, user_->Recover(*site_, listed, GetParam()));
-    scenario_->Await("a raised generation", [&] { return has_closed; });
+    // Await looks too seldom, and the command may have ended by then.
+    ASSERT_TRUE(scenario_->RunUntil([&] { return has_closed; }, 60s));
   }
   scenario_->intercept = nullptr;
   ASSERT_EQ(site_->view().settings.generation, 0);
