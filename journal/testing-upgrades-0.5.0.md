@@ -18,7 +18,7 @@ Reading found the first two. The recorded loads found nothing.
 
 | Run | Result |
 | --- | --- |
-| Six recorded loads, with a minute or more of faults each. Each start of a node and each command took a release at random. Three ended in a disaster and a `rejoin`, and two finalized under the faults. | The checker found no violation, and no node ended by itself. |
+| Eight recorded loads, with a minute or more of faults each. Each start of a node and each command took a release at random. Four ended in a disaster and a `rejoin`, and three finalized under the faults. | The checker found no violation, and no node ended by itself. |
 | One operator's story: branches of both releases, a following agent of 0.4.1, switchovers and `recover` by each release's command in mixed sites, a power cut, all nodes back to 0.4.1, and then the finalizing. | Every key was right at each step. 0.4.1 restored the backup that 0.5.0 had continued. 0.5.0 restored it to its end and to eight of nine earlier times. It refused the last second before the power cut as ambiguous. |
 | `SCAN` in that story | It gave errors from the first restarts until the finalizing, and all keys afterwards. It never gave only some. |
 | The upgrade with one stop, under writes and with a branch. One node was upgraded too early. Then etcd was lost during the stop, or an old node was only paused and the primary was lost. | The early node exited and changed nothing. No acknowledged write was lost, and the branch kept its own. |
