@@ -8,4 +8,4 @@
 
 **Fix** [One window and one budget of copies](../one-window.md) for each node and peer.
 
-**Test** `TightLink` and `NarrowLink`, of which four cases failed before. `RateLimit.HoldingUpACopyIsNotTakenForThePeersSilence`.
+**Test** `TightLink` and `NarrowLink`, of which four cases failed before. `RateLimit.HoldingUpACopyIsNotTakenForThePeersSilence` fails without its part of the fix.

@@ -143,31 +143,30 @@ TEST(NarrowLink, ThatNarrowsBelowTheLoadIsSentFewCopies) {
   pair.Finish();
 }
 
-// Each large batch pays for seconds of the limit, and the copies of small ones wait behind that.
+// A large batch pays for seconds of the limit. It follows the copy of a small one that is still
+// landing, which would have to wait all that time for its own turn.
 TEST(RateLimit, HoldingUpACopyIsNotTakenForThePeersSilence) {
-  Plan plan = MakePlan();
-  plan.ship_bytes_per_second = 64 * kKiB;
-  plan.every_value_bytes = 300 * kKiB;
-  plan.options.open_log.heartbeat_interval = 300ms;
-  plan.options.mirror.batch_bytes = 200;
-  Scenario scenario(plan);
-  scenario.RunFor(5s);
-  size_t large_batches = 0;
-  scenario.intercept = [&](const Message& message) {
-    if (CrossesLink(message) && message.request.size() > 300 * kKiB) ++large_batches;
-    // So each small batch needs a copy for the sink.
-    return Fate{.lost = message.method == Land::kMethod};
-  };
-  Position last = 0;
-  for (int i = 0; i < 6; ++i) {
-    last = scenario.Write();
-    scenario.RunFor(700ms);
+  for (const bool lands : {true, false}) {
+    SCOPED_TRACE(lands);
+    Plan plan = MakePlan();
+    plan.ship_bytes_per_second = 64 * kKiB;
+    plan.every_value_bytes = 300 * kKiB;
+    Scenario scenario(plan);
+    scenario.RunFor(8s);
+    bool is_landing = false;
+    size_t probes = 0;
+    scenario.intercept = [&](const Message& message) {
+      if (message.method == Probe::kMethod && message.to.site == "dr" && !message.reply) ++probes;
+      if (message.method != Land::kMethod || message.reply != nullptr) return Fate{};
+      is_landing = true;
+      return Fate{.lost = !lands, .delay = 100ms};
+    };
+    ASSERT_TRUE(scenario.RunUntil([&] { return is_landing; }, 5s));
+    const Position last = scenario.Write();
+    EXPECT_TRUE(scenario.RunUntil([&] { return scenario.Watermark() >= last; }, lands ? 1s : 6s));
+    EXPECT_EQ(probes, 0) << "the conversation was begun again";
+    scenario.Finish();
   }
-  const Instant began = Now();
-  scenario.AwaitWatermark(last);
-  EXPECT_EQ(large_batches, 6);
-  EXPECT_LT(Now() - began, 6 * 300 / 64 * 1s);
-  scenario.Finish();
 }
 
 class LongLink : public testing::TestWithParam<int> {};
