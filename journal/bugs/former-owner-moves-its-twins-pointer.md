@@ -12,7 +12,7 @@
 
 | Write | Why that loses nothing more |
 | --- | --- |
-| A claim or a handoff | It only names an owner. The takeover then fences, and finds that its own node remembers more than etcd. |
+| A claim | It only names an owner. The takeover then fences, and finds that its own node remembers more than etcd. |
 | A doubt, the settings, the clock, a command's change | The revision is read just before, so the restore and the other change would both have to come in between. |
 | A member's record, or a mended record | The writer's view is of the other past, so it marks etcd as restored at its next check. `recover` then rebuilds those records. |
 | A pointer that neither rival has moved | The rival has not served yet. The former owner is fenced by the answer, and the rival writes over its pointer. |
@@ -22,7 +22,7 @@
 **Options** etcd could compare the owner's value. But a member whose copy is damaged would then decide otherwise than the rest, and [split etcd](a-damaged-revision-splits-etcd.md).
 A key for each node would change with each of its claims, and so fail the joint commits of its other logs. Reading the owner before each move would only narrow the gap.
 
-**Second fix** A claim also writes a key that names the log and the node, and each move expects that key at the claim's revision. We had feared that this costs each takeover a read of etcd's past. It does not, since the key is outside the view, which is all that nodes remember.
+**Second fix** A claim also writes a key that names the log and the node, and each move or handoff expects that key at the claim's revision. We had feared that this costs each takeover a read of etcd's past. It does not, since the key is outside the view, which is all that nodes remember.
 
 **Test** `TwinClaims.*` and `TwinMoves.*`, which failed before.
 

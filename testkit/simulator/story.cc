@@ -81,8 +81,10 @@ void Story::RestoreBackup(Site& site) {
   for (Node& node : site.nodes()) {
     node.machine.LosePower();
   }
+  const bool leaves_no_trace =
+      deployment_.sites().size() == 1 && backup.size() > site.plan().code.m;
   for (const LogId log : deployment_.logs()) {
-    if (deployment_.sites().size() == 1) site.ledger(log).DoubtLastHeartbeats();
+    if (leaves_no_trace) site.ledger(log).DoubtLastHeartbeats();
   }
   for (Node& node : site.nodes()) {
     if (!backup.contains(&node)) continue;

@@ -61,6 +61,42 @@ def test_empty_spares_a_log_that_can_be_built_again(start_pair):
     pair.assert_holds("primary", values | dict.fromkeys(lost))
 
 
+def test_empty_needs_force_beside_a_peer_though_the_known_loss_costs_no_key(start_pair):
+    pair = start_pair(primary=3, dr=14, logs=1, link_rtt_ms=2,
+                      settings={"storage.flush_size": "1MiB", "log.retention": "1h"})
+    nodes = pair.names("primary")
+    folders = [Path(pair.process(node)["data_dir"]) for node in nodes]
+
+    def tables():
+        return {file for folder in folders for file in folder.glob("blocks/0/tables/*.table")}
+
+    def spoil(files):
+        for file in files:
+            file.write_bytes(os.urandom(file.stat().st_size))
+
+    def is_listed():
+        pair.run("primary", "scrub", expect=None)
+        return "can be built again" in pair.run("primary", "accept-loss", expect=None).stdout
+
+    client = pair.client("primary")
+    client.call("SET", "paid", "100")
+    pair.wait_mirrored()
+    pair.run("primary", "checkpoint")
+    old = tables()
+    client.pipeline([("SET", key, os.urandom(10_000)) for key in range(300)])
+    wait_until(lambda: len(tables() - old) >= 6, "two flushes")
+    pair.stop(*nodes)
+    spoil(tables() - old)
+    for folder in folders:
+        shutil.rmtree(folder / "cache", ignore_errors=True)
+    pair.start(*nodes)
+    wait_until(is_listed, "the loss to be listed", interval=1)
+
+    # Only building the keys again would show this.
+    spoil(old)
+    assert "--force" in pair.run("primary", "accept-loss", "--empty", "--yes", expect=1).stderr
+
+
 def test_no_all_clear_is_given_while_no_node_answers(init_site):
     site = init_site("site", "--role", "primary", "--code", "3x", "--nodes", 3).start_all()
     assert "No log is waiting" in site.run("accept-loss").stdout

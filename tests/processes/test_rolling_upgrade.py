@@ -3,12 +3,12 @@
 import json
 import signal
 import subprocess
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 
 import pytest
 
-from harness import HARBOR, ROOT, Writer, harbor, wait_until
+from harness import HARBOR, ROOT, ReplyError, Writer, harbor, wait_until
 from harness.random_keys import RandomKeys
 
 PREVIOUS = replace(harbor, path=HARBOR.with_name("harbor_previous"))
@@ -149,6 +149,28 @@ def test_a_pair_rolls_forward_back_and_forward_under_load(start_pair, init_site,
         refusal = PREVIOUS(*verb, "-c", pair.config("dr"), expect=1).stderr
         # It may meet a field of the new level before it sees the level.
         assert "install a later release" in refusal or "this build does not know" in refusal
+
+
+def test_a_standby_that_restarted_behind_a_cut_link_can_go_back(start_pair):
+    pair = start_pair(PREVIOUS.path, dr=14, logs=1)
+    pair.client("primary").call("SET", "paid", "100")
+    pair.wait_mirrored()
+    nodes = pair.names("dr")
+
+    def is_read():
+        with suppress(ReplyError):
+            return pair.client("dr").call("GET", "paid") == b"100"
+        return False
+
+    pair.link("--cut")
+    pair.kill(*nodes)
+    harbor("start", "--dir", pair.dir, *nodes)
+    wait_until(is_read, "this release to answer")
+    harbor("checkpoint", "-c", pair.config("dr"))
+    pair.stop(*nodes)
+    pair.link("--heal")
+    pair.start(*nodes)
+    wait_until(is_read, "the earlier release to answer")
 
 
 def test_status_says_why_a_peer_at_a_lower_level_gets_nothing(start_pair):

@@ -14,9 +14,8 @@ AcceptedLoss LossRequest::LossOf(const LogStatus& status) const {
 }
 
 bool LossRequest::MayDropKeys(std::span<const LogStatus> lost) const {
-  return std::ranges::any_of(lost, [this](const LogStatus& one) {
-    return one.MayHaveLostKeys() || LossOf(one) == AcceptedLoss::kWholeLog;
-  });
+  // A log that could be built again may turn out to need emptying, once it has begun.
+  return empty || std::ranges::any_of(lost, &LogStatus::MayHaveLostKeys);
 }
 
 std::string LossRequest::Describe(std::span<const LogStatus> lost, const std::set<LogId>& waiting,

@@ -14,8 +14,7 @@ namespace harbor {
 
 class Arrears {
  public:
-  // `stored` is as DirectoryState::owed.
-  explicit Arrears(Position stored = 0) : owed_(stored), is_named_(stored != kOwesUnknown) {}
+  explicit Arrears(Position owed = 0) : owed_(owed), is_named_(owed != kOwesUnknown) {}
 
   // Whether a log that ends at `last` may lack something.
   bool Remain(Position last) const { return last < owed_; }

@@ -2,6 +2,7 @@
 
 #include "log/execute/executor.h"
 #include "log/execute/sweeper.h"
+#include "log/format/owed.h"
 #include "log/owner/landed_entries.h"
 #include "log/owner/log_store.h"
 #include "log/owner/served_log.h"
@@ -66,7 +67,7 @@ class OpenLog : public LogStore {
   Mutex turn;  // Held by whoever is adding to the log, or changing who may.
   Signal receipts_wanted;
   std::map<std::string, Filter, std::less<>> peer_filters;  // As told to this owner.
-  Arrears arrears{state().owed.value_or(0)};
+  Arrears arrears{OwedBy(state())};
   Applier applier;
   LandedEntries landed;
   Executor executor;

@@ -5,6 +5,7 @@
 #include "cluster/members/placement/landing_streams.h"
 #include "log/directory/loss.h"
 #include "log/directory/salvage.h"
+#include "log/format/owed.h"
 #include "log/takeover/decision.h"
 #include "log/takeover/landed_tail.h"
 
@@ -73,9 +74,7 @@ bool GoOnWithout(const LogContext& context, Inheritance& found) {
 
 // With the takeover's first commit, since no later takeover will ask the source again.
 void NoteArrears(Inheritance& found, Position possible) {
-  DirectoryState& state = found.state;
-  if (possible <= found.end()) return;
-  state.owed = std::max(state.owed.value_or(0), possible);
+  if (possible > found.end()) RaiseOwed(found.state, possible);
 }
 
 struct Look {

@@ -128,7 +128,8 @@ Task<> Claim::HandTo(NodeId node) {
   // The watch may bring the new record before the commit returns.
   Gather<void> told;
   told.Add(0, TellHeirOnceSeen(*cluster_, log_, next));
-  co_await cluster_->Commit({.expect = {{OwnerKey(log_), owner_revision_}},
+  co_await cluster_->Commit({.expect = {{OwnerKey(log_), owner_revision_},
+                                        {ClaimantKey(log_, cluster_->self()), owner_revision_}},
                              .put = {{OwnerKey(log_), PackMeta(next)}},
                              .get = {OwnerKey(log_)}});
   if (cluster_->view().OwnerOf(log_).epoch >= next.epoch) co_await told.Next();

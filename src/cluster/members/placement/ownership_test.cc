@@ -39,6 +39,11 @@ TEST_F(TwinClaims, TheFormerDoesNotMoveItsRivalsPointer) {
   EXPECT_EQ(PointerInEtcd(), "the rival's");
 }
 
+TEST_F(TwinClaims, TheFormerDoesNotHandOverItsRivalsLog) {
+  world_.Run(former_->HandTo(NodeIdOf("heir")));
+  EXPECT_TRUE(world_.Run(Try(rival_->Confirm())).ok());
+}
+
 TEST(TwinMoves, TheFormerDoesNotMoveAPointerThatItsRivalMovedAtTheSameRevision) {
   sim::World world;
   Cluster of_former(world.network(), world.meta(), NodeIdOf("former"), {});
