@@ -18,7 +18,7 @@ A model that wrote none of it read [the change](doubts.md), and provoked what it
 | A site stops cleanly, and its disks, its etcd or both go back to an earlier clean stop. Each case on a primary and on a standby. | Errors, and never nil. With only etcd put back, `recover --force` restored every key that we read. |
 | Six nodes stop cleanly in turn under load, and m of them return with an earlier copy of their disk. | Both sites held all 3,713 writes of the primary's run, and all 3,196 of the standby's. |
 | Three nodes of six and etcd are emptied while the rest are off. | No log is made, and `recover` refuses. Founded without the rest, `recover` names both clusters and refuses, with `--force` too. Following its advice gave the old key back. |
-| An intact standby restarts with 13 of 14 nodes, after its source has restarted with a backlog. | It gives errors, as documented. It is read 0.7 s after `peer pause`, and 5.1 s after the primary dies. |
+| An intact standby restarts with 13 of 14 nodes, after its source has restarted with a backlog. | It gives errors, as documented. It is read 0.7 s after `peer pause`, 0.6 s after `peer remove`, and 5.1 s after the primary dies. |
 
 The last row is the price of the change. Clients are told that no node serves the log, and only `status` gives the reason.
 
@@ -34,4 +34,5 @@ A lander now ends its commits before it records its ends. That changes no rule. 
 | The checker of trims ignored an owner of an earlier epoch. | It was wrong to take that owner's peers. But the change also skipped that owner's trims, and those of a cluster founded anew, whose epochs start again. Both are checked again. |
 | `test_overhead.py` waits for the trim. | Sound. The bounds are the same, and the trim must still follow the first checkpoint. The old test needed a heartbeat within 3 s, which nothing promises. It no longer shows that the space is free when `checkpoint` returns. |
 | `NothingIsFreedOnceNoMergeFits` settles first. | Sound. It expects a failure, and settling only makes the disks as full as it means them to be. |
+| The new test of a late witness lost its case of 1.5 s each way, which failed. | The test was right. The case is back as an expected failure, and [the bug](bugs/slow-link-delays-a-late-witness.md) is listed as partly open. |
 | Tests of `accept-loss` add `--force`, and tests of founding expect a wait or a refusal. | They follow the new rules, and check as much of the data as before. |

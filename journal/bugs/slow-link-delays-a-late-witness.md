@@ -10,4 +10,4 @@
 
 **Test** `LostTail.ALateWitnessStopsAPrimaryWithinSomeRoundTrips`. The script on real processes gave 20.2 s, on a busy machine.
 
-**What remains** The fork must be found first, by several new connections in a row. With 1.5 s each way, the simulated primary was not stopped within 23 s: its last complaint was that no node answered `mirror.locate`, whose first tries have 1.5 s.
+**What remains** The fork must be found first, by several new connections in a row. With 1.5 s each way, the simulated primary was not stopped within 23 s: its last complaint was that no node answered `mirror.locate`, whose first tries have 1.5 s. A second model let it run for ten minutes more, and it was still served. That timeout never grows, since only answers lengthen it. `OpenBug.ALateWitnessIsNotHeardInTimeOverAVerySlowLink` keeps the case.

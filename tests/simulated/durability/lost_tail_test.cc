@@ -1,5 +1,6 @@
 // More than m disks forget the end of a log.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "mirror/loss/recollection.h"
@@ -394,25 +395,35 @@ TEST(LostTail, ASourceIsHeardOverASlowLink) {
   EXPECT_FALSE(ExpectNoReadBelow(scenario, scenario.dr(), last));
 }
 
+// A primary that was put back is cut off, and its link then heals with `delay` each way.
+bool IsStoppedWithinSomeRoundTrips(Duration delay) {
+  Scenario scenario(QuietPair());
+  Site& primary = scenario.primary();
+  const Position last = LoseMirroredEntries(scenario, primary);
+  scenario.monitor().AllowGoingBack(primary);
+  primary.ledger(kLog).AllowGoingBack();
+  primary.ledger(kLog).Fork(Epoch{Raw(primary.view().OwnerOf(kLog).epoch) + 1}, last - 3);
+  scenario.intercept = [](const Scenario::Message& message) {
+    return Scenario::Fate{.lost = CrossesLink(message)};
+  };
+  scenario.RunFor(30s);
+  EXPECT_NE(primary.Owner(kLog), nullptr);
+  scenario.intercept = [delay](const Scenario::Message& message) {
+    return Scenario::Fate{.delay = CrossesLink(message) ? delay : Duration{}};
+  };
+  const auto is_stopped = [&] { return primary.Owner(kLog) == nullptr; };
+  return scenario.RunUntil(is_stopped, 8s + 10 * delay);
+}
+
 TEST(LostTail, ALateWitnessStopsAPrimaryWithinSomeRoundTrips) {
-  for (const Duration delay : {20ms, 700ms}) {
-    Scenario scenario(QuietPair());
-    Site& primary = scenario.primary();
-    const Position last = LoseMirroredEntries(scenario, primary);
-    scenario.monitor().AllowGoingBack(primary);
-    primary.ledger(kLog).AllowGoingBack();
-    primary.ledger(kLog).Fork(Epoch{Raw(primary.view().OwnerOf(kLog).epoch) + 1}, last - 3);
-    scenario.intercept = [](const Scenario::Message& message) {
-      return Scenario::Fate{.lost = CrossesLink(message)};
-    };
-    scenario.RunFor(30s);
-    ASSERT_NE(primary.Owner(kLog), nullptr);
-    scenario.intercept = [delay](const Scenario::Message& message) {
-      return Scenario::Fate{.delay = CrossesLink(message) ? delay : Duration{}};
-    };
-    const auto is_stopped = [&] { return primary.Owner(kLog) == nullptr; };
-    EXPECT_TRUE(scenario.RunUntil(is_stopped, 8s + 10 * delay)) << delay / 1ms;
-  }
+  EXPECT_TRUE(IsStoppedWithinSomeRoundTrips(20ms));
+  EXPECT_TRUE(IsStoppedWithinSomeRoundTrips(700ms));
+}
+
+// See journal/bugs/slow-link-delays-a-late-witness.md.
+TEST(OpenBug, ALateWitnessIsNotHeardInTimeOverAVerySlowLink) {
+  const bool is_stopped = IsStoppedWithinSomeRoundTrips(1500ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stopped), "is_stopped");
 }
 
 TEST(LostTail, APrimaryGivesAnAilingStandbyOnlyASecond) {
