@@ -36,6 +36,9 @@ The witness stores nothing. A pact names the random id of its process, and a new
 
 - Nodes that ran short asked only the few that call the other sites. When the only node in reach of the witness was another one, the rest stopped. `Lease.AnyOneNodeInReachOfTheWitnessKeepsAllServing` found that. They now ask all in turn, and stay with the one that gave.
   In a site of hundreds that search can outlast a lease.
+- I gave a first lease in a takeover too. A tester emptied a fenced primary's logs with `accept-loss`, which made the pact look new, and it [accepted 278 writes](bugs/emptied-log-gets-a-first-lease.md).
+- I took `CLUSTERDOWN` to be enough for following clients. Of four stock libraries that could still reach the fenced site, only Glide had moved after 25 s. They go back to their seeds only when connections fail, so a node without a lease now closes them, and hangs up on their logins. All four then wrote at DR within a second of the promotion, 8 s after the cut.
+- An heir that was later trusted only to receive kept its pact, so its drill stopped the primary. And the witness remembered that drill's reign after it was renounced, and deposed the primary once the trust was given back. The same tester found both. The pact now ends, and the witness passes on only news that a site still gives.
 - For a second after a switchover, `status` showed the new primary the verdict that it had reached as the heir. A verdict now names the role and pact that it is of.
 - `harbor link --isolate` must tell the two sites' connections to the witness apart, and both call one address. A second stored address would have served only this tool, so the link looks up which process has the socket.
 

@@ -408,6 +408,8 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [After a promotion, a read inside MULTI did not allow a wait for a missing key](read-in-a-transaction-allows-no-wait.md)
 - [A rebuilt primary answers nil though it is in touch](rebuilt-primary-in-touch-answers-nil.md)
 - [An old primary that was cut off went on taking writes](cut-off-primary-takes-writes.md)
+- [A receiver's drill stopped the primary by way of its witness](a-receivers-drill-reaches-the-primary-through-its-witness.md)
+- [A fenced primary served again after `accept-loss` had emptied its logs](emptied-log-gets-a-first-lease.md)
 - [A rebuilt primary that was cut off answered for data that it lacked](rebuilt-primary-takes-silence-for-consent.md)
 - [A refused `peer add` of a drill's copy deposed production](refused-peer-add-deposes-production.md)
 - [In a disaster, DR's status advised `peer remove`](status-in-a-disaster-advises-peer-remove.md)

@@ -12,6 +12,7 @@ import redis
 
 from harness import wait_until
 from harness.client import Connection, ReplyError
+from harness.tellers import LIBRARIES, OPENING, Teller, await_progress
 
 
 class Recorder:
@@ -94,6 +95,23 @@ def test_a_fenced_primary_accepts_nothing_and_no_confirmed_write_is_lost(start_p
             if client.call("GET", key) is None and f'"{key}"' not in exported] == []
     wait_until(lambda: is_fenced(pair, "dr") and is_fenced(pair, "primary"), "the next pact")
     assert pair.status("dr")["witness"]["heir"] == "primary"
+
+
+def test_following_clients_leave_a_fenced_primary_that_they_can_still_reach(start_pair, tmp_path):
+    pair = start_pair(dr=14, witness=True)
+    pair.client("primary").pipeline([("SET", *account) for account in OPENING.items()])
+    password = pair.add_confirming_user()
+    for cluster in ("primary", "dr"):
+        pair.run(cluster, "user", "set", "default", "--no-confirm")
+    addresses = ",".join(node["client"] for node in pair.processes(kind="node"))
+    login = {"REDIS_PASSWORD": password.read_text().strip(), "FOLLOWS": "1"}
+    with contextlib.ExitStack() as stack:
+        tellers = [stack.enter_context(contextlib.closing(Teller(name, tmp_path, addresses, login)))
+                   for name in LIBRARIES]
+        await_progress(tellers)
+        pair.link("--isolate", "primary")
+        pair.run("dr", "promote", "--yes")
+        await_progress(tellers)
 
 
 def test_a_primary_without_a_lease_refuses_every_command_for_keys(start_pair):

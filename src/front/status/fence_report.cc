@@ -36,8 +36,9 @@ std::list<Advice> AdviseOnWitness(const Report& report) {
              fmt::format("{} commands, for want of a lease from the witness or from {}.",
                          CountText(witness.nodes_without_lease, "node refuses", "nodes refuse"),
                          witness.heir),
-             "Mend the way to either. If the standby was promoted, run `harbor rejoin`. If it was "
-             "not, and both are gone, run `harbor witness remove --force`."}};
+             "Mend the way to either. If the standby was promoted, run `harbor rejoin` here. If "
+             "its promotion was interrupted, run `harbor rejoin` there, or `harbor promote "
+             "--force`. If both are gone, run `harbor witness remove --force`."}};
   }
   // A standby that is not the heir never fences, and a frozen cluster has other advice.
   const bool is_concerned = report.role == Role::kPrimary ||

@@ -335,6 +335,8 @@ Task<> OpenLog::Checkpoint() {
 }
 
 Task<> OpenLog::BindSettings() {
+  // The log may have bound this pact long ago, in a directory that was lost.
+  const Added<Pact> pact_at_opening = context.cluster.settings().pact;
   while (true) {
     while (context.cluster.settings().version <= state().settings.version) {
       co_await context.cluster.changed().Wait();
@@ -355,7 +357,9 @@ Task<> OpenLog::BindSettings() {
     if (edit.settings->TakesWrites() && promoted && IsWhole(state(), entries.last())) {
       edit.term = NewTerm(*edit.settings, state().history, entries.last());
     }
-    context.first_lease.BeginIfNew(bound, *edit.settings);
+    if (!pact_at_opening || edit.settings->pact != *pact_at_opening) {
+      context.first_lease.BeginIfNew(bound, *edit.settings);
+    }
     co_await directory->Commit(std::move(edit)).Get();
   }
 }

@@ -124,17 +124,14 @@ std::optional<Position> UnnamedLoss(const DirectoryState& state, Position last) 
 }
 
 // Brings the terms and settings of a log that ends at `last` up to date.
-void BeginEpoch(LogContext& context, DirectoryState& state, Position last) {
+void BeginEpoch(const LogContext& context, DirectoryState& state, Position last) {
   if (context.consent()) state.accepted_end = last;
   state.DropTermsAfter(last);
   const Settings latest = context.cluster.settings().OfLog(context.claim.log());
   const bool may_bind = context.consent().loss == AcceptedLoss::kWholeLog ||
                         !IsPromotedUnfilled(context, state, last);
   // With a grant, the open log binds them, after revoking it.
-  if (latest.version > state.settings.version && !state.grant && may_bind) {
-    context.first_lease.BeginIfNew(state.settings, latest);
-    state.settings = latest;
-  }
+  if (latest.version > state.settings.version && !state.grant && may_bind) state.settings = latest;
   if (state.settings.TakesWrites() && IsWhole(state, last)) {
     Term term = NewTerm(state.settings, state.history, last);
     if (const auto after = UnnamedLoss(state, last))

@@ -83,10 +83,6 @@ void PactKeeper::NoteEndedPact() {
 
 Task<> PactKeeper::Step(Settings own) {
   std::string obstacle = WhyNoPact(own);
-  if (const std::string& heir = own.witness->HeirOf(own.name);
-      obstacle.empty() && !own.pact && cluster_.network().IsReceiver(heir)) {
-    obstacle = fmt::format("its heir, {}, only receives", heir);
-  }
   if (obstacle.empty()) co_return co_await StepAsPrimary(std::move(own));
   charge_->witness = charge_->heir = {};
   Result<PactLedger> ledger = co_await Try(SwapNews(own));
@@ -120,7 +116,8 @@ Task<> PactKeeper::StepAsPrimary(Settings own) {
       .heir = charge_->heir.Note(ProblemOf(TheHeir(own), renewal)),
       .ledger = ledger.ok() ? *ledger : PactLedger{},
       .renewal = renewal.ok() ? *renewal : Renewal{},
-      .is_resting = Now() < rest_ends_at_};
+      .is_resting = Now() < rest_ends_at_,
+      .heir_only_receives = cluster_.network().IsReceiver(own.witness->HeirOf(own.name))};
   const PactPlan plan = PlanPact(own, facts);
   charge_->obstacle = plan.obstacle;
   charge_->obstacle_is_of = RoleAndPactOf(own);

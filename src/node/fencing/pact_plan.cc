@@ -25,7 +25,9 @@ PactPlan PlanWithout(const Settings& primary, const PactFacts& facts) {
 }  // namespace
 
 PactPlan PlanPact(const Settings& primary, const PactFacts& facts) {
-  const auto& [witness, heir, ledger, renewal, is_resting] = facts;
+  const auto& [witness, heir, ledger, renewal, is_resting, heir_only_receives] = facts;
+  if (heir_only_receives)
+    return {primary.pact ? Step::kEnd : Step::kNone, "its heir only receives"};
   const std::string& problem = witness.problem.empty() ? heir.problem : witness.problem;
   if (!primary.pact) {
     return problem.empty() ? PlanWithout(primary, facts) : PactPlan{Step::kNone, problem};

@@ -15,9 +15,10 @@ struct Contact {
 struct PactFacts {
   Contact witness;
   Contact heir;
-  PactLedger ledger;        // Only without a problem of the witness.
-  Renewal renewal;          // Only without one of the heir.
-  bool is_resting = false;  // A pact has ended lately.
+  PactLedger ledger;                // Only without a problem of the witness.
+  Renewal renewal;                  // Only without one of the heir.
+  bool is_resting = false;          // A pact has ended lately.
+  bool heir_only_receives = false;  // Its promotion must not stop the primary.
 };
 
 struct PactPlan {

@@ -36,6 +36,7 @@ TEST(PlanPact, MakesOneOnlyWhenAllIsWell) {
          {"no witness", [](PactFacts& now) { now.witness.problem = "silent"; }, Step::kNone},
          {"no heir", [](PactFacts& now) { now.heir.problem = "silent"; }, Step::kNone},
          {"just back", [](PactFacts& now) { now.heir.lasted = 1s; }, Step::kNone},
+         {"a receiver", [](PactFacts& now) { now.heir_only_receives = true; }, Step::kNone},
          {"resting", [](PactFacts& now) { now.is_resting = true; }, Step::kNone},
          {"an old word", [](PactFacts& now) { --now.renewal.word->version; }, Step::kNone},
          {"no word", [](PactFacts& now) { now.renewal.word.reset(); }, Step::kNone}});
@@ -50,6 +51,7 @@ TEST(PlanPact, KeepsOneThroughAHiccupAndEndsItAfterALoss) {
          {"a late witness", [](PactFacts& now) { now.witness = {"silent", 9s}; }, Step::kNone},
          {"a lost witness", [](PactFacts& now) { now.witness = {"silent", 10s}; }, Step::kEnd},
          {"a new witness", [](PactFacts& now) { ++now.ledger.run; }, Step::kEnd},
+         {"a receiver", [](PactFacts& now) { now.heir_only_receives = true; }, Step::kEnd},
          {"ended there", [](PactFacts& now) { now.ledger.ended = kPact.number; }, Step::kEnd},
          {"ended by the heir", [](PactFacts& now) { now.renewal.has_ended = true; }, Step::kEnd}});
 }

@@ -36,14 +36,19 @@ WitnessServer::History& WitnessServer::HistoryOf(const Reign& reign, const std::
     Fail(Fault::kRefused, "the witness knows too many primaries; restart it");
   }
   History& history = histories_.try_emplace(reign.founder, PactLedger{run_}).first->second;
+  // A reign may be renounced, so only news that some site still gives is passed on.
+  if (Now() >= history.told_at + WitnessReport::kSilence) history.ledger.latest = {};
   if (reign.Supersedes(history.ledger.latest)) history.heard_at.reset();
   history.ledger.Hear(reign, leader);
-  if (is_from_primary && reign == history.ledger.latest) history.heard_at = Now();
+  if (reign != history.ledger.latest) return history;
+  history.told_at = Now();
+  if (is_from_primary) history.heard_at = Now();
   return history;
 }
 
 WitnessReport WitnessServer::Answer(const AskWitness& question) {
-  auto& [ledger, heard_at] = HistoryOf(question.latest, question.leader, question.is_primary);
+  auto& [ledger, heard_at, told_at] =
+      HistoryOf(question.latest, question.leader, question.is_primary);
   const bool hears_primary = heard_at && Now() < *heard_at + WitnessReport::kSilence;
   if (question.claim && (question.force || !hears_primary) && ledger.Grant(*question.claim)) {
     spdlog::warn("pact {} is granted for a promotion", question.claim->number.version);

@@ -15,6 +15,7 @@ class WitnessServer {
   struct History {
     PactLedger ledger;
     std::optional<Instant> heard_at;  // From the primary of the latest reign.
+    Instant told_at{};                // Of that reign, by any site.
   };
 
   History& HistoryOf(const Reign& reign, const std::string& leader, bool is_from_primary);

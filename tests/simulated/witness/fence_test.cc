@@ -5,6 +5,7 @@
 #include "node/fencing/messages.h"
 #include "testkit/simulator/console.h"
 #include "testkit/simulator/lost_etcd_fixture.h"
+#include "testkit/simulator/lost_extents.h"
 #include "tests/simulated/witness/three_sites.h"
 
 namespace harbor::simulate {
@@ -161,6 +162,19 @@ TEST(Fence, AnHeirThatMissedASwitchoverToAThirdSiteGetsNoGrant) {
   at.MustFail(at.Promote(at.dr, kForce), "--unfenced");
 }
 
+TEST(Fence, TheDrillOfAnHeirThatOnlyReceivesNeverStopsThePrimary) {
+  ThreeSites at;
+  at.fabric().receivers.emplace("primary", "dr");
+  at.RunFor(3s);
+  at.Must(at.PromoteUnfenced(at.dr, kForce));
+  at.RunFor(15s);
+  at.Must(at.crowd.Rejoin(at.dr, at.primary, false));
+  at.RunFor(3s);
+  at.fabric().receivers.clear();
+  at.witness.AwaitFence(at.primary);
+  at.ExpectNoneRefused(at.primary);
+}
+
 // Each bit cuts one direction of one link.
 TEST(Fence, HoldsForEverySubsetOfCuts) {
   constexpr std::array kSites{"primary", "dr", kWitness};
@@ -289,6 +303,21 @@ TEST(Fence, HoldsForNodesThatWerePausedThroughIt) {
   }
   at.RunFor(20s);
   at.crowd.Finish();
+}
+
+TEST(Fence, HoldsForALogThatHasLostItsDirectory) {
+  ThreeSites at;
+  at.Isolate("primary");
+  at.Must(at.Promote(at.dr));
+  CutPower(AllOf(at.primary));
+  for (Node& node : at.primary.nodes()) {
+    node.machine.drive().Wipe();
+  }
+  at.scenario.monitor().AllowGoingBack(at.primary);
+  at.primary.BootStopped();
+  at.primary.ledger(Scenario::kLog).AllowGoingBack();
+  ASSERT_TRUE(Accept(at.scenario, at.primary, Scenario::kLog, AcceptedLoss::kWholeLog).ok());
+  at.ExpectServes(at.primary, false);
 }
 
 TEST(Fence, HoldsForRenewalsThatArriveLate) {

@@ -56,6 +56,13 @@ Task<> LogIn(Client& client, BytesView name, BytesView password) {
   client.follows = user->follows;
 }
 
+// A primary with no lease seems dead to such a user. After an error, libraries would stay here.
+bool IsTurnedAway(Client& client) {
+  if (!client.follows || !client.node.router.LacksLease()) return false;
+  client.quitting = true;
+  return true;
+}
+
 void StayLocal(Client& client, Args /*args*/, Reply& reply) {
   client.follows = false;
   reply.Ok();
@@ -69,7 +76,7 @@ Task<> Auth(Client& client, Args args, Reply& reply) {
         "Are you sure your configuration is correct?");
   }
   co_await LogIn(client, args.size() == 3 ? args[1] : "default", args.back());
-  reply.Ok();
+  if (!IsTurnedAway(client)) reply.Ok();
 }
 
 Protocol ProtocolArg(BytesView text) {
@@ -94,6 +101,7 @@ Task<> Hello(Client& client, Args args, Reply& reply) {
     }
   }
   if (!login.empty()) co_await LogIn(client, login[0], login[1]);
+  if (IsTurnedAway(client)) co_return;
   if (client.access == Access::kNone) {
     Reject("NOAUTH HELLO must come after AUTH, or carry it: HELLO 3 AUTH <user> <password>");
   }

@@ -9,6 +9,28 @@
 #include "front/resp/session/client.h"
 
 namespace harbor::resp {
+namespace {
+
+constexpr Duration kLeaseCheckInterval = 500ms;
+
+// Libraries try their other addresses only once they have lost every connection to this site, so
+// errors alone would keep them here. The first interval lets replies go out.
+Task<> CloseFollowersWithoutLease(Node& node) {
+  for (bool lacked_lease = false;;) {
+    if (node.view().settings.pact) {
+      co_await Sleep(kLeaseCheckInterval);
+    } else {
+      co_await node.router.changed().Wait();
+    }
+    const bool lacks_lease = node.router.LacksLease();
+    if (!std::exchange(lacked_lease, lacks_lease) || !lacks_lease) continue;
+    for (const auto& [id, client] : node.clients) {
+      if (client->follows) client->kill();
+    }
+  }
+}
+
+}  // namespace
 
 std::string EraOf(const Settings& settings) {
   const uint64_t reign = Mix(Mix(Raw(settings.id)) ^ settings.followed.stamp);
@@ -23,6 +45,7 @@ Node::Node(LogRouter& logs, RespOptions resp_options)
                           Scripts(options.script_timeout)}),
       authenticator(options.users) {
   scope_.Spawn(FollowChanges());
+  scope_.Spawn(CloseFollowersWithoutLease(*this));
 }
 
 LogId Node::LogOf(uint16_t slot) const { return LogOfSlot(slot, view().settings.logs); }
