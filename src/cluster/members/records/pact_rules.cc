@@ -97,6 +97,8 @@ bool PactLedger::Grant(const Pact& pact) {
 }
 
 void PactLedger::Hear(const Reign& reign, const std::string& its_leader) {
+  // This outlasts the news. A primary that still reigns arms its pact again.
+  if (armed && reign.Supersedes(armed->number.reign)) armed.reset();
   if (latest.empty() || reign.Supersedes(latest) || (reign == latest && leader.empty())) {
     latest = reign;
     leader = its_leader;

@@ -181,6 +181,13 @@ TEST_F(PactRules, AWitnessThatHasRestartedKnowsNoEarlierPact) {
   EXPECT_FALSE(ledger.Grant(pact));
 }
 
+TEST_F(PactRules, AWitnessThatHasHeardOfALaterReignGrantsNoEarlierPact) {
+  PactLedger ledger{.run = kRun, .armed = pact, .latest = kFirst};
+  ledger.Hear(kSecond, "c");
+  ledger.latest = kFirst;
+  EXPECT_FALSE(ledger.Grant(pact));
+}
+
 TEST_F(PactRules, APromotionSaysWhyItCannotFence) {
   using Alter = std::function<void(Settings&, PactLedger&)>;
   const std::vector<std::pair<std::string, Alter>> cases{
