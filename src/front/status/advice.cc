@@ -136,7 +136,7 @@ void AdviseOnLogs(const Report& report, AdviceList& advice) {
     if (!log.owner) {
       unowned.Add(log, *log.problem);
     } else if (log.has_lost && log.role) {
-      lost.Add(log, *log.problem);
+      lost.Add(log, log.problem.value_or("committed entries are missing"));
     } else if (!log.open) {
       (log.problem ? held_up : opening).Add(log, log.problem.value_or("opening"));
     } else if (log.problem) {
