@@ -29,15 +29,38 @@ bool IsTorn(const std::string& line) {
          !nlohmann::json::accept(line);
 }
 
+// The earliest count of gaps among the entry's deadlines whose dates are guesses, since an outage
+// that nothing measured came after them. It is no more than `most`.
+uint32_t GapsBeforeGuesses(const Entry& entry, const LogTime& time, uint32_t most) {
+  BytesView rest = entry.effects;
+  while (const std::optional<Effect> effect = TakeEffect(rest)) {
+    if (!TraitsOf(effect->kind).Has(KindTraits::kDeadline)) continue;
+    const Deadline deadline = AsFinished(effect->deadline);
+    if (time.SureEnd(deadline) != time.EarliestEnd(deadline) &&
+        time.Judge(deadline) != LogTime::Fate::kExpired) {
+      most = std::min(most, deadline.gaps);
+    }
+  }
+  return most;
+}
+
+// `replay` makes a deadline of a date only if its dating has the fork's count of gaps. So a guess
+// is dated from before the outage, or the wall clocks would expire the key.
+nlohmann::ordered_json DatingOf(const Entry& entry, const LogTime& time, uint32_t gaps_at_fork) {
+  const uint32_t before = GapsBeforeGuesses(entry, time, gaps_at_fork);
+  const uint32_t gaps = before < gaps_at_fork ? before : time.gaps.count();
+  return {time.ahead_of_date_ms + time.gaps.Since(gaps, time.Present()).likely_ms, gaps};
+}
+
 // Its time stays the log's own, which never goes back, since that orders the lines.
 nlohmann::ordered_json LineOf(LogId log, Position position, const Entry& entry,
-                              const History& terms) {
+                              const History& terms, uint32_t gaps_at_fork) {
   nlohmann::ordered_json line{{"log", Raw(log)}};
   const LogTime time = terms.DatesAt(position, entry.time_ms);
   line.update(EntryToJson(position, entry, time));
   const auto expires = [](const auto& effect) { return effect.contains("expires_ms"); };
   if (terms.At(position) != nullptr && std::ranges::any_of(line.at("effects"), expires)) {
-    line["dating"] = {time.ahead_of_date_ms, time.gaps.count()};
+    line["dating"] = DatingOf(entry, time, gaps_at_fork);
   }
   return line;
 }
@@ -196,7 +219,10 @@ void ExportFile::Flush() {
 }
 
 void ExportFile::Add(LogId log, Position position, const Entry& entry) {
-  nlohmann::ordered_json line = LineOf(log, position, entry, terms_[log]);
+  const History& terms = terms_[log];
+  const Position fork = forks_.contains(log) ? forks_.at(log).position : position;
+  nlohmann::ordered_json line =
+      LineOf(log, position, entry, terms, terms.TimesAt(fork).gaps.count());
   // A cluster with another filter may have exported a part of it.
   auto& effects = line.at("effects").get_ref<nlohmann::ordered_json::array_t&>();
   for (const auto& effect : effects) {
@@ -229,7 +255,8 @@ void ExportFile::AddRow(LogId log, Applied end, const Effect& effect, bool certa
   AppendEffect(effects, effect);
   const Position fork = forks_.contains(log) ? forks_.at(log).position : end.position;
   const History terms = TermsFor(AsFinished(effect.deadline), terms_[log], fork, end.position);
-  nlohmann::ordered_json line = LineOf(log, end.position, {end.time_ms, effects}, terms);
+  nlohmann::ordered_json line = LineOf(log, end.position, {end.time_ms, effects}, terms,
+                                       terms_[log].TimesAt(fork).gaps.count());
   line["row"] = true;
   if (certain && copies_.contains(log)) {
     // That is no reason to doubt the same row from the log's writer.

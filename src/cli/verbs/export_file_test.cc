@@ -55,6 +55,28 @@ TEST_F(Exporting, DatesARowByTheOutagesBeforeItsDeadlineWasSet) {
   EXPECT_NE(text.find(R"("expires_ms":570}],"dating":[-70,1])"), Bytes::npos) << text;
 }
 
+TEST_F(Exporting, DatesADeadlineFromBeforeAnOutageThatOnlyTheDatesHaveTimed) {
+  for (const bool is_measured : {false, true}) {
+    History terms{{{.first = 1, .id = TermId{1}, .date_lead_ms = 70}}};
+    terms.terms[0].gaps.Add({.length_ms = is_measured ? std::optional(70) : std::nullopt}, {});
+    std::filesystem::remove(path_);
+    ExportFile file(path_);
+    file.NoteTerms(LogId{3}, terms);
+    file.NoteFork(LogId{3}, {2, TermId{1}});
+    // The second has surely passed, and the third was set after the outage.
+    for (const Deadline deadline : {Deadline(500, 0), Deadline(5, 0), Deadline(600, 1)}) {
+      file.AddRow(LogId{3}, {6, 9},
+                  {.kind = EffectKind::kPutString, .key = "k", .deadline = deadline}, true);
+    }
+    file.Sync();
+    const Bytes text = ReadWholeFile(path_);
+    const char* dated = is_measured ? R"(500}],"dating":[-70,1])" : R"(500}],"dating":[0,0])";
+    for (const char* line : {dated, R"(:71}],"dating":[-70,1])", R"(670}],"dating":[-70,1])"}) {
+      EXPECT_NE(text.find(line), Bytes::npos) << line << text;
+    }
+  }
+}
+
 TEST_F(Exporting, AgainAfterACrashAtAnyByteGivesEachEntryOnce) {
   ExportThrough(2);
   const Bytes whole = ReadWholeFile(path_);
