@@ -9,3 +9,6 @@
 **Fix** Tidying takes no checkpoint while an operator's is under way. What may be trimmed is unchanged.
 
 **Test** That test, which failed before.
+
+**That fix stalled full disks.** A flush can wait for room without end, and the room may be in entries that only a new checkpoint frees. In the simulator, a primary filled up behind a cut link, the operator ran `harbor checkpoint`, and the link came back. Two minutes later nothing was trimmed and the flush still waited. Without the command the log freed itself.
+So tidying now gives way only while disks have room. `RequestedCheckpoint.LetsAFullLogTrimThoughItsFlushAwaitsThatRoom` failed before.

@@ -115,7 +115,9 @@ Task<> Trimmer::Tidy() {
       checkpoints.size() == 1 || (checkpoints.size() < DirectoryState::kMaxCheckpoints &&
                                   2 * age >= context_.options.retention &&
                                   checkpoints.back().high.position <= LowestWatermark());
-  if (due && !flushing_.locked() && FilesMovedOn()) co_await TakeCheckpoint();
+  // On full disks, an operator's flush may be waiting for the room that this would free.
+  const bool leaves_to_operator = flushing_.locked() && HasRoom(context_.cluster);
+  if (due && !leaves_to_operator && FilesMovedOn()) co_await TakeCheckpoint();
   catalog_.ExpectTrimThrough(std::min(LowestWatermark(), checkpoints.back().low));
 }
 
