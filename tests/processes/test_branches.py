@@ -110,6 +110,21 @@ def test_a_scan_of_a_branch_misses_nothing_with_an_outdated_slot_map(start_pair)
     assert {key for address in staying for key in scan(address)} == keys
 
 
+def test_no_reader_of_a_dropped_branchs_log_goes_on_in_the_next_branchs(init_site):
+    site = init_site("east", "--role", "primary", "--nodes", 3, "--logs", 1).start_all()
+    site.client().call("SET", "pay", "shared")
+    addresses = create(site.run, "drill")
+    ClusterClient(addresses).call("SET", "pay", "dropped")
+    _, last = ClusterClient(addresses).call("HARBOR.POSITION", "pay")
+    site.run("branch", "drop", "drill")
+    assert create(site.run, "drill") == addresses
+    client = ClusterClient(addresses)
+    client.pipeline([("SET", "pay", "later")] * last)
+    with pytest.raises(ReplyError, match="another entry may have had position"):
+        client.call("HARBOR.LOG", 0, last + 1, 1, key="pay")
+    assert len(client.call("HARBOR.LOG", 0, last + 1, 1, "AFTER", 0, key="pay")[1]) == 1
+
+
 def test_the_example_runs_unchanged_on_a_branch(init_site, tmp_path):
     shape = ["--nodes", 3, "--code", "3x", "--logs", 2, "--secure"]
     dr = init_site("dr", "--role", "standby", *shape)

@@ -251,6 +251,8 @@ bool DirectoryState::MayHaveForkedBy(Position position) const {
   const auto follows_fork = [&](const Term& term) {
     return term.first <= position && (term.era > 1 || history.HasLossAfter(term.first - 1));
   };
+  // A dropped branch may have had this one's addresses, and have forked anywhere.
+  if (fork) return true;
   // No term names a loss that 0.4.0 accepted.
   if (std::ranges::any_of(history.terms, follows_fork) ||
       (accepted_end && *accepted_end < position)) {

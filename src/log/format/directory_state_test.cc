@@ -26,6 +26,13 @@ TEST(DirectoryState, APromotedFilteredCopyLacksTheOtherKeysOfItsEarlierEntries) 
   EXPECT_TRUE(state.KeptKeyAt("us:1", 9));
 }
 
+TEST(DirectoryState, AnEarlierBranchMayHaveForkedBeforeThisOne) {
+  DirectoryState state;
+  state.AddTerm({.first = 1, .id = TermId{1}, .era = 1});
+  state.fork.emplace().position = 8;
+  EXPECT_TRUE(state.MayHaveForkedBy(1));
+}
+
 TEST(DirectoryState, ALogMayHaveForkedFromItsFirstPromotionOrLossOn) {
   for (const Term& fork : {Term{.first = 9, .id = TermId{5}, .era = 2},
                            Term{.first = 9, .id = IdThatNamesLoss(8, 0), .era = 1}}) {
