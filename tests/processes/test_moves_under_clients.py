@@ -2,13 +2,15 @@
 
 import itertools
 import json
+import re
 import signal
 import subprocess
+from contextlib import suppress
 
 import pytest
 from redis.cluster import RedisCluster
 
-from harness import ROOT, slot_of, wait_until
+from harness import ROOT, ReplyError, slot_of, wait_until
 from harness.imports import follow
 from harness.sources import assert_same, call, contents_of_harbor
 
@@ -123,6 +125,47 @@ def test_a_scan_misses_nothing_though_its_last_node_restarts_without_logs(site, 
     site.start(site.processes("node")[0])
     site.wait_all_up()
     assert found | scan(nodes(site)[last]) == keys
+
+
+def scan_across_a_change_of_the_file(site, evicts, edit):
+    """The last node's address is scanned once its logs have left and the file is edited."""
+    *others, (last, address) = nodes(site).items()
+    found = set().union(*[scan(other) for _, other in others])
+    site.run("nodes", "drain", last)
+    stop(site, last)
+    if evicts:
+        site.run("nodes", "evict", last)
+    else:
+        stop(site, others[-1][0])
+    site.config.write_text(edit(site.config.read_text()))
+    for process in site.processes("node"):
+        if process["name"] not in site.running:
+            if evicts:
+                site.run("certs", "issue", process["name"])
+            site.start(process)
+
+    def rest():
+        with suppress(ReplyError, OSError):
+            return [scan(address)]
+
+    return found | wait_until(rest, "a scan at that address")[0]
+
+
+def test_a_scan_misses_nothing_though_a_node_of_another_name_replaces_its_last(site):
+    keys = fill(site)
+    assert scan_across_a_change_of_the_file(
+        site, evicts=True, edit=lambda text: text.replace("east-3", "east-9")) == keys
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record has former addresses")
+def test_a_scan_misses_nothing_though_its_last_address_goes_to_another_running_node(site):
+    keys = fill(site)
+    ports = [f"client_port = {address.split(':')[1]}" for address in nodes(site).values()][-2:]
+
+    def swap(text):
+        return re.sub("|".join(ports), lambda found: ports[found[0] == ports[0]], text)
+
+    assert scan_across_a_change_of_the_file(site, evicts=False, edit=swap) == keys
 
 
 def test_the_scan_of_redis_py_goes_on_through_moves(site):

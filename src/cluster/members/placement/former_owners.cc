@@ -15,6 +15,14 @@ std::map<NodeId, MetaStore::Revision> LeftWithinTheHour(const View& view, LogId 
   return left_at;
 }
 
+// A slot map names addresses, and a node may have that of an evicted one that it replaced.
+bool ClientsTakeFor(const View& view, NodeId node, NodeId other) {
+  if (node == other) return true;
+  const Member* one = view.Find(node);
+  const Member* another = view.Find(other);
+  return one != nullptr && another != nullptr && one->client_address == another->client_address;
+}
+
 }  // namespace
 
 Owner FirstOwner(const Settings& settings, NodeId node, Epoch epoch) {
@@ -36,9 +44,11 @@ Owner NextOwner(const View& view, LogId log, NodeId node, Epoch epoch,
 
 Truth WasShownFor(const View& view, LogId log, NodeId node, MetaStore::Revision hour_old) {
   const NodeId owner = view.OwnerOf(log).node;
-  if (owner == node || owner == kAnyNode) return Truth::kYes;
+  if (ClientsTakeFor(view, node, owner) || owner == kAnyNode) return Truth::kYes;
   const auto left_at = LeftWithinTheHour(view, log, hour_old);
-  if (left_at.contains(node)) return Truth::kYes;
+  for (const auto& [former, revision] : left_at) {
+    if (ClientsTakeFor(view, node, former)) return Truth::kYes;
+  }
   return left_at.contains(kAnyNode) ? Truth::kUnknown : Truth::kNo;
 }
 
