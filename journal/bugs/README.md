@@ -36,6 +36,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 [No server could notice these.](../proofs-0.5.0.md)
 
 - [A clone of a standby confirms what the original lacks](a-clone-confirms-for-the-original.md)
+- [`SCAN` missed the keys of a node whose address another had taken (partly open)](scan-misses-a-node-whose-address-was-taken.md)
 - [A command that is sent again counts twice](resent-command-counts-twice.md)
 - [A wait in a later packet can confirm before its unawaited write](wait-in-a-later-packet-misses-its-write.md)
 
@@ -766,6 +767,8 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 
 ## Fixed since 0.4.1
 
+- [`replay` let the wall clocks expire a key early](replay-dates-a-deadline-across-an-outage.md)
+- [A reader of a dropped branch's log went on in the next branch's](log-reader-goes-on-in-the-next-branch.md)
 - [A chain that began at the floor hid a loss of 0.4.0](chain-at-the-floor-hides-a-loss.md)
 - [`harbor outage` did not name its remedy in a mixed site](outage-names-no-remedy-in-a-mixed-site.md)
 - [A source forgot its peer's watermark when its log moved](source-forgets-a-watermark-when-its-log-moves.md)

@@ -425,7 +425,8 @@ TEST_P(Jump, OfTheStandbyThatABootCorrectsExpiresTheRightKeysAtAPromotion) {
     EXPECT_FALSE(clocks.Has(dr, "token"));
     // Nothing tells it that the boot has corrected its clocks, so those that were behind still
     // count.
-    EXPECT_TRUE(clocks.Keeps(dr, "lease"));
+    EXPECT_EQ(clocks.FateOf(dr, "lease"),
+              GetParam() < 0s ? LogTime::Fate::kInDoubt : LogTime::Fate::kLive);
     ASSERT_TRUE(clocks.BoundOutage(dr, 0s).ok());
     EXPECT_TRUE(clocks.Has(dr, "lease"));
   }
