@@ -36,3 +36,5 @@ A lander now ends its commits before it records its ends. That changes no rule. 
 | `NothingIsFreedOnceNoMergeFits` settles first. | Sound. It expects a failure, and settling only makes the disks as full as it means them to be. |
 | The new test of a late witness lost its case of 1.5 s each way, which failed. | The test was right. The case is back as an expected failure, and [the bug](bugs/slow-link-delays-a-late-witness.md) is listed as partly open. |
 | Tests of `accept-loss` add `--force`, and tests of founding expect a wait or a refusal. | They follow the new rules, and check as much of the data as before. |
+| `TornStripe` expects a stripe to be dropped only below six blocks, where the log lands its writes. | Sound. Six blocks decode a stream's stripe, so it may be kept. It must still survive four more losses if it is, and other logs keep the bound of ten. |
+| `ScrubOfASite` writes until it has fifteen extents, and `KilledRecover` looks after every event. | Sound. Only their set-up changed, and the second now kills the command at the step that it names. |
