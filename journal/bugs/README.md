@@ -6,6 +6,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 
 [What is open in 0.4.1](../open-in-0.4.1.md) also has the parts that fixes left.
 
+- [A slow link delayed the witness of a primary that was put back (partly open)](slow-link-delays-a-late-witness.md)
 - [A 3x site of four nodes serves nothing after a power cut if one stays off (open)](four-nodes-wait-after-a-power-cut.md)
 - [On a site with too few cores, excess writes wait in their clients (open)](excess-writes-wait-in-their-clients.md)
 - [One write of very many keys that are not cached stops its log (partly open)](write-of-many-cold-keys-stops-a-log.md)
@@ -776,4 +777,5 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [A deposed primary overstated what was lost](deposed-primary-overstates-its-loss.md)
 - [`recover` kept an empty cluster in place of the only copy](recover-chooses-between-two-clusters.md)
 - [`recover` missed a disk that was emptied while it ran](recover-misses-a-disk-emptied-meanwhile.md)
-- [A slow link delayed the witness of a primary that was put back](slow-link-delays-a-late-witness.md)
+- [`accept-loss --empty` emptied a log that DR held, without `--force`](empty-needs-no-force-beside-a-peer.md)
+- [A node of 0.4.1 waited for ever for arrears that were unknown](unknown-arrears-close-a-standby-of-0.4.1.md)
