@@ -20,7 +20,7 @@ The second boot shows that no comparison can work. A site boots with fast clocks
 
 We weighed two other rules. The later primary could crown itself again, but an unasked promotion had lost confirmed writes before. Or both could always stop when they knew nothing of each other, but then any old site's return would stop production.
 
-**What remains** Nothing may be stored before `upgrade finalize`, so such a primary knows a rival only by an era that is not below its own. Another change of roles raises its era, and hides the rival. `OpenBugOfTwoPromotions.ASwitchoverBeforeFinalizingHidesTheRival` shows this. The log's terms cannot stand in for the record, since they are the same after an operator has chosen.
+**What remained in 0.4.1**, until [the floor](../floor.md). Nothing may be stored before `upgrade finalize`, so such a primary knows a rival only by an era that is not below its own. Another change of roles raises its era, and hides the rival. The log's terms cannot stand in for the record, since they are the same after an operator has chosen.
 A winner that runs 0.4.0 never stops.
 
 **Cost** Two rivals stop even where the guess was right, and always before `upgrade finalize`. So the return of a site that was promoted earlier can stop production until an operator runs `promote --force`.
