@@ -35,4 +35,4 @@ A study listed 29 of them. This is their state on the day that their fixes lande
 | A crash forgets damage that was just found. | [Fixed](bugs/damage-is-forgotten-when-its-log-moves.md). | A crash before the holder's check still does. The next read or scrub finds it. |
 | A lone etcd misses damage to an old revision. | [Fixed](bugs/lone-etcd-misses-a-damaged-revision.md). | |
 
-Testers found new bugs in nearly every one of the larger fixes within the hour, so more remain. The hangs and outages are in the known issues.
+Testers found new bugs in several of the larger fixes within the hour, so more remain. The hangs and outages are in the known issues.

@@ -4,7 +4,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 
 ## Open
 
-[What is open in 0.4.1](../open-in-0.4.1.md) also has the parts that fixes left.
+[What is open in 0.5.0](../open-in-0.5.0.md) also has the parts that fixes left.
 
 - [A slow link delayed the witness of a primary that was put back (partly open)](slow-link-delays-a-late-witness.md)
 - [A 3x site of four nodes serves nothing after a power cut if one stays off (open)](four-nodes-wait-after-a-power-cut.md)
@@ -19,7 +19,6 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [On `3x`, `recover` waited with one node emptied and one dead (partly open)](recover-waits-with-one-node-emptied-and-one-dead.md)
 - [`harbor up` with 600 or 1,000 nodes does not come up on 32 cores (partly open)](up-with-a-thousand-nodes.md)
 - [A past that nothing running can tell from the present is served (open where something in reach knows)](a-past-with-no-trace-in-reach-is-served.md)
-- [A site's fast clocks make an earlier promotion depose a later one](a-sites-clocks-order-promotions.md)
 - [A full standby took no deletes, and trims what a consistent promotion needs (partly open)](full-standby-cannot-free-itself.md)
 - [Large values take a node past a small `storage.memory` (open)](large-values-pass-a-small-memory.md)
 - [A library can send a watched transaction where nothing is watched (narrowed)](library-sends-a-watched-transaction-elsewhere.md)
@@ -43,6 +42,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 
 ## 1. Role changes committed on stale checks
 
+- [A site's fast clocks make an earlier promotion depose a later one](a-sites-clocks-order-promotions.md)
 - [A full standby deposes a healthy primary without `--force`](a-full-standby-deposes-a-healthy-primary.md)
 - [A loss during a consistent promotion blocks every promotion](a-loss-during-a-cut-blocks-every-promotion.md)
 - [An abandoned consistent promotion blocked the next one](abandoned-consistent-promotion-blocks-the-next-disaster.md)
