@@ -162,6 +162,21 @@ TEST(Fence, AnHeirThatMissedASwitchoverToAThirdSiteGetsNoGrant) {
   at.MustFail(at.Promote(at.dr, kForce), "--unfenced");
 }
 
+// Nobody has ended the first primary's pact, and the third site has long been silent.
+TEST(Fence, AnHeirThatMissedThePromotionOfAThirdSiteGetsNoGrant) {
+  ThreeSites at(Topology::kFanOut);
+  at.Isolate("primary");
+  at.Isolate("dr");
+  at.Must(at.PromoteUnfenced(at.scenario.site("far")));
+  at.RunFor(5s);
+  at.Isolate("far");
+  at.RunFor(30s);
+  at.fabric().Heal();
+  at.Isolate("primary");
+  at.Isolate("far");
+  at.MustFail(at.Promote(at.dr, kForce), "--unfenced");
+}
+
 TEST(Fence, TheDrillOfAnHeirThatOnlyReceivesNeverStopsThePrimary) {
   ThreeSites at;
   at.fabric().receivers.emplace("primary", "dr");
