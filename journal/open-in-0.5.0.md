@@ -25,7 +25,7 @@ A study listed 29 of them. This is their state on the day that their fixes lande
 | A backup restores a receiver's drill. | [Narrowed](bugs/rejoined-receiver-ends-its-backup.md). | **Open** if the peer lost its right after the agent's last run, or 0.4.1 stored the drill\*. |
 | A cutover closes a replaced primary, or its source reopens. | [Refused](bugs/cutover-closes-a-replaced-primary.md) without the operator's word. | |
 | An import makes its source evict keys, or keeps deleted keys. | Refused beforehand. | **Open**\* while the import's process is stopped. |
-| Another cluster's files of 0.1.0 are served. | **Open.** | [A design](bugs/recover-takes-another-clusters-directory.md) is not built. |
+| Another cluster's files of 0.1.0 are served. | [Fixed for tables](bugs/recover-takes-another-clusters-directory.md). | **Open** for entries and directories, which have no checksum outside their copies. |
 | A peer ships in another's name. | [Fixed](bugs/a-peer-can-answer-for-another.md). | |
 | A hostile receiver stops a log. | **Open.** | [Four designs](bugs/a-receiver-stops-a-log.md) need a model first. |
 | More than m disks lose a log's end without a trace. | A limit. | |

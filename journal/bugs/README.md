@@ -23,7 +23,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [Large values take a node past a small `storage.memory` (open)](large-values-pass-a-small-memory.md)
 - [A library can send a watched transaction where nothing is watched (narrowed)](library-sends-a-watched-transaction-elsewhere.md)
 - [Each promotion makes keys late by a message's delay (open)](promotions-make-keys-late.md)
-- [`recover` took another cluster's directory (open for files of 0.1.0)](recover-takes-another-clusters-directory.md)
+- [`recover` took another cluster's directory (open for log files of 0.1.0)](recover-takes-another-clusters-directory.md)
 - [An upgrade from 0.3.0 can leave an outage unmeasured (open)](standby-from-0.3.0-has-no-lead.md)
 - [A receiver could stop its source's log (partly open)](a-receiver-stops-a-log.md)
 - [Many reads of thousands of keys pass a small memory (open)](long-reads-pass-a-small-memory.md)

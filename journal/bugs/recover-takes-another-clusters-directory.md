@@ -1,4 +1,4 @@
-# `recover` took another cluster's directory (open for files of 0.1.0)
+# `recover` took another cluster's directory (open for log files of 0.1.0)
 
 **Found by** a model reading the manual's caveats.
 
@@ -11,9 +11,24 @@
 **Open** 0.1.0 counted serials from 1 in every cluster. So its file can replace one of the same name, and pass its checksums.
 An extent of a log records no checksum outside its copies. Comparing them at each read would double the reads of such data, and stop them with m nodes off. Comparing them once misses a file that is copied in later. Neither was built.
 
-A later reading found a way for tables, which is not built either. The directory has the writer's checksum of each copy, and a rebuilt copy gets a random name. So repair could rebuild every copy with a low serial once, and until then a reader could have each such copy checked whole before its first use.
-With k above 1, a stripe's own checksum already shows a foreign block among the log's own. That leaves the entries of a `3x` site that comes straight from 0.1.0.
+With k above 1, a stripe's own checksum shows a foreign block among the log's own, but not k foreign blocks. Entries and directories of 0.1.0 remain open.
 
-**Test** `StrayFiles.GiveRecoverNoDirectory`. `OpenBug.AnotherClustersFileOfTheFirstReleaseIsRead` is expected to fail.
+**Fix for tables** The invariant: a cell of such a table is served only if it belongs to a whole copy that matches the writer's checksum in the directory.
+That checksum covers the cells' checksums. So a reader sends it with each read of an extent whose serials are below 2^24 (`blocks.checked_ranges`). The holder reads the copy whole once, remembers the cells' checksums, and compares them at each read.
+A mismatch is ordinary damage, which is read around and reported for repair. Nothing new is stored, and new claims start above 2^24. A holder that still runs 0.4.1 is read unchecked, as before.
 
-**Cost** None.
+| Other option | Why not |
+| --- | --- |
+| Repair rebuilds each such copy under a random name. | It rewrites all old data, and readers still need a check until it has. |
+| Remember only a verdict for each copy. | It misses a file that is replaced while the node runs. |
+| The reader fetches the whole copy, and remembers. | Up to 20 MiB cross the network again after each move of a log, and a decoded mismatch names no holder. |
+| Compare two copies at each read. | It stops with m nodes off, and merged folders may have replaced both. |
+
+**Test** `StrayFiles.GiveRecoverNoDirectory` and `FirstReleaseTable.*`, whose three tests of foreign copies fail without the check. `OpenBug.AnotherClustersEntriesOfTheFirstReleaseAreRead` is expected to fail.
+
+**Cost** None for tables that 0.5.0 writes. The rest is by reading, and was not timed. It falls on tables of 0.1.0, and of the one claim in 128 of 0.2.0 to 0.4.1 that started low, until they are compacted.
+
+- Each copy is read whole at its first use after its holder starts, and small reads are not batched.
+- A holder keeps 4 bytes for each 4 KiB, and starts afresh at 256 MiB. Random reads over more than 256 GiB of such copies on one node would be slow.
+- A bad sector found at the first use refuses the whole copy, not one cell. If over m copies have one, reads wait for repair, which still works cell by cell.
+- A claim of 0.1.0 that gave out over 2^24 serials is not covered beyond them.

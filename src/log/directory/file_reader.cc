@@ -2,9 +2,50 @@
 
 #include <algorithm>
 
+#include "storage/stream/first_release.h"
 #include "storage/stream/table_extent.h"
 
 namespace harbor {
+namespace {
+
+// A copy that a later release has rebuilt has a name of its own.
+bool NeedsCheck(const ExtentRange& piece) {
+  return MayBeOfFirstRelease(piece.extent.id) &&
+         std::ranges::any_of(piece.extent.holders, MayBeOfFirstRelease, &Holder::copy);
+}
+
+Task<Bytes> ReadPiece(Cluster& cluster, ExtentRange piece, Priority priority,
+                      const DamageReport& report) {
+  if (NeedsCheck(piece)) {
+    return ReadCheckedTableExtent(cluster, std::move(piece.extent), piece.offset, piece.size,
+                                  priority, report);
+  }
+  return ReadTableExtent(cluster, std::move(piece.extent), piece.offset, piece.size, priority,
+                         report);
+}
+
+// As ReadSmallRanges, with a message for each piece.
+Task<std::vector<Result<Bytes>>> ReadEachPiece(Cluster& cluster, std::vector<ExtentRange> pieces,
+                                               DamageReport report) {
+  Gather<Bytes> reads;
+  for (size_t i = 0; i < pieces.size(); ++i) {
+    reads.Add(i, ReadPiece(cluster, std::move(pieces[i]), Priority::kRead, report));
+  }
+  std::vector<Result<Bytes>> results(pieces.size(), Bytes());
+  while (auto answer = co_await reads.Next()) {
+    results[answer->tag] = std::move(answer->result);
+  }
+  co_return results;
+}
+
+Task<std::vector<Result<Bytes>>> ReadSmallPieces(Cluster& cluster, std::vector<ExtentRange> pieces,
+                                                 HedgePolicy& hedges, const DamageReport& report) {
+  if (std::ranges::any_of(pieces, NeedsCheck))
+    return ReadEachPiece(cluster, std::move(pieces), report);
+  return ReadSmallRanges(cluster, std::move(pieces), hedges, report);
+}
+
+}  // namespace
 
 const StoredFile& FileReader::Find(const std::string& name) const {
   const StoredFiles& files = state().files;
@@ -58,13 +99,12 @@ Task<Bytes> FileReader::Read(std::string name, uint64_t offset, size_t size, Pri
   std::vector<ExtentRange> pieces = Locate({std::move(name), offset, size});
   if (priority == Priority::kRead && pieces.size() == 1 && size <= kMaxSmallReadBytes) {
     std::vector<Result<Bytes>> read =
-        co_await ReadSmallRanges(cluster_, std::move(pieces), hedges_, report_);
+        co_await ReadSmallPieces(cluster_, std::move(pieces), hedges_, report_);
     co_return std::move(*read.front());
   }
   Bytes bytes;
   for (ExtentRange& piece : pieces) {
-    Bytes part = co_await ReadTableExtent(cluster_, std::move(piece.extent), piece.offset,
-                                          piece.size, priority, report_);
+    Bytes part = co_await ReadPiece(cluster_, std::move(piece), priority, report_);
     if (pieces.size() == 1) co_return part;
     bytes += part;
   }
@@ -80,7 +120,7 @@ Task<std::vector<Bytes>> FileReader::ReadMany(std::vector<FileRange> ranges) {
     range_of_piece.resize(pieces.size(), i);
   }
   std::vector<Result<Bytes>> read =
-      co_await ReadSmallRanges(cluster_, std::move(pieces), hedges_, report_);
+      co_await ReadSmallPieces(cluster_, std::move(pieces), hedges_, report_);
   std::vector<Bytes> blocks(ranges.size());
   for (size_t i = 0; i < read.size(); ++i) {
     if (read[i].ok()) blocks[range_of_piece[i]] += *read[i];

@@ -6,6 +6,7 @@
 #include "core/base/checksum.h"
 #include "log/directory/narrowing.h"
 #include "storage/blocks/messages.h"
+#include "storage/stream/first_release.h"
 
 namespace harbor {
 namespace {
@@ -33,7 +34,10 @@ std::vector<NodeId> PlaceWithout(const Cluster& cluster, std::span<const NodeId>
 uint64_t SeedForIds(const Cluster& cluster) {
   const Member* self = cluster.view().Find(cluster.self());
   const uint64_t process = self != nullptr ? Raw(self->incarnation) : 0;
-  return Mix(Raw(cluster.settings().id) ^ Mix(process + Now().time_since_epoch().count()));
+  const uint64_t seed =
+      Mix(Raw(cluster.settings().id) ^ Mix(process + Now().time_since_epoch().count()));
+  const bool is_low = CopyIds({}, {}, seed).start() < kFirstReleaseSerials;
+  return is_low ? seed + kFirstReleaseSerials : seed;
 }
 
 Task<std::unique_ptr<ExtentWriter>> LogContext::OpenExtent(

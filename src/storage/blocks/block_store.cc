@@ -44,6 +44,8 @@ void Store::Serve(RpcServer& server) {
   server.Handle<ReadBlocks>([this](auto request) { return Read(request); });
   server.Handle<SalvageBlocks>([this](auto request) { return Salvage(request); });
   server.Handle<ReadRanges>([this](auto request) { return ReadMany(std::move(request)); });
+  server.Handle<ReadCheckedRanges>(
+      [this](auto request) { return checked_.Read(std::move(request)); });
   server.Handle<ReadCopies>([this](auto request) { return ReadSmall(std::move(request)); });
   server.Handle<FenceLog>([this](auto request) { return Fence(request); });
   server.Handle<CompleteCopy>([this](auto request) { return Complete(std::move(request)); });

@@ -3,6 +3,7 @@
 #include "storage/blocks/ballast.h"
 #include "storage/blocks/block_store.h"
 #include "storage/blocks/cached_reads.h"
+#include "storage/blocks/checked_reads.h"
 #include "storage/blocks/commit_waits.h"
 #include "storage/blocks/complete_copy.h"
 #include "storage/blocks/directory_listing.h"
@@ -86,6 +87,7 @@ class Store final : public BlockStore {
   WriteWatch writes_;
   ReadWatch reads_;
   CachedReads cached_;
+  CheckedReads checked_{std::bind_front(&Store::ReadMany, this)};
   std::shared_ptr<LocalCache> local_cache_;
   Incarnation incarnation_;
   uint32_t generation_ = 0;

@@ -114,7 +114,7 @@ Task<std::vector<Bytes>> CellReader::ReadWithout(const Cells& wanted,
   Fetched fetched;
   Gather<Fetched> reads;
   // Sums serve one recipe only, so they are no way to race a slow holder.
-  bool may_sum = intake_ == nullptr && wanted.parts.size() == 1;
+  bool may_sum = intake_ == nullptr && !checks_copies_ && wanted.parts.size() == 1;
 
   while (const auto recipe = Plan(wanted, standing)) {
     may_sum = may_sum && !std::ranges::count(standing, Standing::kSlow);
@@ -275,7 +275,9 @@ Task<CellReader::Fetched> CellReader::Fetch(Cells cells, Instant* asked) {
   const size_t size = cells.rows * layout_.cell_bytes();
   const std::vector<ByteRange> ranges = RangesOf(cells.parts, cells);
   Task<Bytes> read = intake_ ? intake_->Read(holder, ranges, asked)
-                             : ReadFromHolder(cluster_, holder, ranges, priority_);
+                     : checks_copies_
+                         ? ReadCheckedFromHolder(cluster_, extent_, block, ranges, priority_)
+                         : ReadFromHolder(cluster_, holder, ranges, priority_);
   const auto reply = std::make_shared<Bytes>(co_await read);
   Fetched fetched;
   for (size_t i = 0; i < ranges.size(); ++i) {

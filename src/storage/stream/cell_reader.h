@@ -24,6 +24,10 @@ class CellReader {
   // Reads that add up to `bytes` will run side by side, so each takes as long as all.
   void ExpectInAll(size_t bytes) { bytes_in_all_ = bytes; }
 
+  // Has the holders check their copies against the writer's checksums. Not for a rebuild, which
+  // checks what it makes.
+  void CheckCopies() { checks_copies_ = true; }
+
   // For each block, the stored bytes of its parts one after another, verified. Throws kUnavailable.
   Task<std::vector<Bytes>> Read(Cells wanted);
 
@@ -67,6 +71,7 @@ class CellReader {
   Intake* intake_;
   std::vector<size_t> order_;
   size_t bytes_in_all_ = 0;
+  bool checks_copies_ = false;
   bool met_damage_ = false;
   std::string last_problem_;
 };

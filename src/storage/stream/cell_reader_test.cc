@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "testkit/fakes/store_rig.h"
@@ -7,30 +6,6 @@ namespace harbor {
 namespace {
 
 constexpr Code kWide{10, 4};
-
-// A rig counts its serials from 1, as every cluster of 0.1.0 did.
-TEST(OpenBug, AnotherClustersFileOfTheFirstReleaseIsRead) {
-  constexpr size_t kBytes = 100'000;
-  Bytes stray;
-  {
-    StoreRig other({1, 2}, 3, /*seed=*/2);
-    stray = other.CopyOf(other.WriteTable(kBytes).extent(), 0);
-  }
-  StoreRig rig({1, 2}, 3);
-  const Extent extent = rig.WriteTable(kBytes).extent();
-  const auto read = [&] {
-    return rig.world.Run(Try(ReadTableExtent(rig.cluster, extent, 0, 100, Priority::kRead, {})));
-  };
-  const Bytes own = *read();
-  rig.Overwrite(extent, 0, stray);
-  rig.Kill(rig.HolderOf(extent, 1));
-  rig.Kill(rig.HolderOf(extent, 2));
-  rig.HolderOf(extent, 0).machine.Crash();
-  rig.Start(rig.HolderOf(extent, 0));
-  Result<Bytes> got = read();
-  const bool is_wrong = got.ok() && *got != own;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_wrong), "is_wrong");
-}
 
 // Small reads of a block that is lost, which its helpers answer with sums.
 class LostCells : public testing::TestWithParam<Layout> {

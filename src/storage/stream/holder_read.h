@@ -21,6 +21,10 @@ size_t TotalSize(std::span<const ByteRange> ranges);
 Task<Bytes> ReadFromHolder(Cluster& cluster, Holder holder, std::vector<ByteRange> ranges,
                            Priority priority, std::optional<CellSum> sum = {});
 
+// The same for cells of a table's copy `block`. Also throws kCorrupt if it is not the writer's.
+Task<Bytes> ReadCheckedFromHolder(Cluster& cluster, const Extent& extent, size_t block,
+                                  std::vector<ByteRange> ranges, Priority priority);
+
 CopySource SourceAt(Cluster& cluster, const Holder& holder, Priority priority);
 CopySource SourceAt(Intake& intake, const Holder& holder);
 

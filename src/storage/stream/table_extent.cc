@@ -8,6 +8,7 @@
 #include "storage/blocks/messages.h"
 #include "storage/stream/cell_reader.h"
 #include "storage/stream/extent_writer.h"
+#include "storage/stream/first_release.h"
 #include "storage/stream/paced_steps.h"
 
 namespace harbor {
@@ -98,6 +99,37 @@ std::vector<Cells> RunsOf(const TableLayout& layout, size_t first, size_t end) {
   return runs;
 }
 
+Task<Bytes> ReadPayload(Cluster& cluster, Extent extent, uint64_t offset, size_t size,
+                        Priority priority, DamageReport report, BlockSet late, bool check_copies) {
+  if (offset > extent.payload_bytes || size > extent.payload_bytes - offset) {
+    Fail(Fault::kInvalid, "{} bytes at {} are not in a table extent of {}", size, offset,
+         extent.payload_bytes);
+  }
+  if (size == 0) co_return Bytes();
+  CellReader reader(cluster, std::move(extent), priority, late, std::move(report));
+  if (check_copies) reader.CheckCopies();
+  const TableLayout& layout = reader.layout();
+  reader.ExpectInAll(size);
+  const size_t per_cell = layout.cell_payload();
+  const std::vector<Cells> runs =
+      RunsOf(layout, offset / per_cell, (offset + size + per_cell - 1) / per_cell);
+
+  std::vector<Bytes> stored(runs.size());
+  Gather<std::vector<Bytes>> reads;
+  for (size_t i = 0; i < runs.size(); ++i) {
+    reads.Add(i, reader.Read(runs[i]));
+  }
+  while (auto answer = co_await reads.Next()) {
+    stored[answer->tag] = std::move(answer->result->at(0));
+  }
+
+  Bytes payload;
+  for (const Bytes& cells : stored) {
+    layout.AppendPayload(payload, cells, offset + payload.size(), size - payload.size());
+  }
+  co_return payload;
+}
+
 }  // namespace
 
 Task<DraftExtent> WriteTableExtent(Cluster& cluster, CopyIds& ids, Bytes payload, Priority priority,
@@ -125,32 +157,14 @@ Task<DraftExtent> WriteTableExtent(Cluster& cluster, CopyIds& ids, Bytes payload
 
 Task<Bytes> ReadTableExtent(Cluster& cluster, Extent extent, uint64_t offset, size_t size,
                             Priority priority, DamageReport report, BlockSet late) {
-  if (offset > extent.payload_bytes || size > extent.payload_bytes - offset) {
-    Fail(Fault::kInvalid, "{} bytes at {} are not in a table extent of {}", size, offset,
-         extent.payload_bytes);
-  }
-  if (size == 0) co_return Bytes();
-  CellReader reader(cluster, std::move(extent), priority, late, std::move(report));
-  const TableLayout& layout = reader.layout();
-  reader.ExpectInAll(size);
-  const size_t per_cell = layout.cell_payload();
-  const std::vector<Cells> runs =
-      RunsOf(layout, offset / per_cell, (offset + size + per_cell - 1) / per_cell);
+  return ReadPayload(cluster, std::move(extent), offset, size, priority, std::move(report), late,
+                     /*check_copies=*/false);
+}
 
-  std::vector<Bytes> stored(runs.size());
-  Gather<std::vector<Bytes>> reads;
-  for (size_t i = 0; i < runs.size(); ++i) {
-    reads.Add(i, reader.Read(runs[i]));
-  }
-  while (auto answer = co_await reads.Next()) {
-    stored[answer->tag] = std::move(answer->result->at(0));
-  }
-
-  Bytes payload;
-  for (const Bytes& cells : stored) {
-    layout.AppendPayload(payload, cells, offset + payload.size(), size - payload.size());
-  }
-  co_return payload;
+Task<Bytes> ReadCheckedTableExtent(Cluster& cluster, Extent extent, uint64_t offset, size_t size,
+                                   Priority priority, DamageReport report) {
+  return ReadPayload(cluster, std::move(extent), offset, size, priority, std::move(report), {},
+                     /*check_copies=*/true);
 }
 
 Task<std::vector<Bytes>> RebuildTableCopies(Cluster& cluster, Intake& intake, Extent extent,
