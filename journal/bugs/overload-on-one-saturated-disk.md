@@ -18,3 +18,11 @@ That fix at first hid a slow disk whose commits were over a second apart, since 
 **Left** The lag is a matter of speed. Syncs took 0.5 to 1 s at p99, and a write waits for about four of them in turn. With the data in memory, the same build did 101% and lagged 0.6 s. See [twice the peak](../twice-the-peak.md).
 
 **Test** `OneSaturatedDisk.ShunsNoNode`, which failed before, `SlowDisk.IsMarkedThoughItsFellowsAreIdle` and `SlowDisk.IsMarkedThoughCommitsAreRare`.
+
+## Again, when other changes shifted the test's timing
+
+The test failed with this code unchanged. Run on 40 seeds in place of its one, its first shape failed 4.
+An idle fellow had begun to probe only seven periods before, so by the rule for fitful disks it still seemed quick, though two of those probes were late. The exception for a fellow that has just turned noisy allowed only one.
+It now allows any number, if all are in the latest eight periods. Then 1 seed of 60 failed. The change was not run on separate machines.
+
+**Left** In that seed the burst was leaving the window of 40 periods, and the idle fellows had timed only its end. Comparing only periods that both nodes timed should end both cases.

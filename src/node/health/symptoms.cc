@@ -38,10 +38,13 @@ bool HasTimedItsDisk(const Delays& delays) {
   return delays.Reached(Symptom::kDisk, kPeriods, kFarSlower.latest) != Samples::kNone;
 }
 
-// Whether a disk has been this late for the first time in the latest periods.
+// Whether a disk has been this late in the latest periods, and in none before them.
 bool HasTurnedNoisy(const Delays& delays, Duration late, size_t latest) {
-  return delays.Reached(Symptom::kDisk, 1, latest) >= late &&
-         delays.Reached(Symptom::kDisk, 2, kSamples) < late;
+  size_t times = 0;
+  while (times < latest && delays.Reached(Symptom::kDisk, times + 1, latest) >= late) {
+    ++times;
+  }
+  return times > 0 && delays.Reached(Symptom::kDisk, times + 1, kSamples) < late;
 }
 
 // The part of a node's delay that would move to the fellow along with its work.

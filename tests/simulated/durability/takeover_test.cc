@@ -354,10 +354,16 @@ TEST_P(DamagedHolders, NeverShortenTheLogEvenIfTheyAnswerFirst) {
   const std::vector<Node*> holders = scenario.Holders(site);
   const Images images = ImagesOf({holders[1], holders[2]});
   const Position last = scenario.WriteWithoutExtras(3).second;
+  const bool landed = scenario.monitor().grants(site).GrantOf(kLog).is_own();
   holders[0]->machine.LosePower();
   Inflict(scenario, damage, images);
   scenario.RunFor(20s);
-  EXPECT_EQ(site.Owner(kLog), nullptr);
+  // A stream has other holders, so the log may open, but only whole.
+  if (landed && site.Owner(kLog) != nullptr) {
+    EXPECT_GE(scenario.ReadAll(site), last);
+  } else {
+    EXPECT_EQ(site.Owner(kLog), nullptr);
+  }
   site.BootStopped();
   EXPECT_GE(scenario.ReadAll(site), last);
   scenario.Finish();

@@ -483,8 +483,12 @@ TEST(SteadyClock, OrdersDependentWritesAcrossNodesWhoseTimesAreApart) {
       const auto entered = node->machine.Enter();
       return node->core->cluster().clock().FineSteady();
     };
-    const auto id = [](Node* node) { return node->core->cluster().self(); };
-    Node* follower = std::ranges::max(owners, {}, id);
+    // The ruler follows nobody, and any other node may follow one with a lower id.
+    const auto rank = [](Node* node) {
+      Cluster& cluster = node->core->cluster();
+      return std::pair(cluster.clock().fix().ruler != RulerId{}, cluster.self());
+    };
+    Node* follower = std::ranges::max(owners, {}, rank);
     clocks.intercept = [&](const Scenario::Message& message) {
       const bool is_reply = message.reply != nullptr;
       const bool is_slow = message.method == "node.clock" && is_reply != is_ahead &&

@@ -1,0 +1,18 @@
+# Directed tests that depend on their one seed
+
+**Problem.** Two full runs on a day of many changes each failed three or four directed simulations, and no two were the same. Every `Scenario` has seed 1, so any new message or random draw gives each test another timing.
+Some passed again a few commits later with nothing mended. So I ran those of the second run on 40 or 60 seeds, to tell a test's wrong premise from a product's fault.
+
+| Test | Cause | Change | Seeds that fail, before and after |
+| --- | --- | --- | --- |
+| `TornStripe.IsDroppedOrElse…` | It expected ten blocks to be needed of a stream's stripe, which six decode. | It asks which was torn. | Not counted |
+| `KilledRecover.IsFinished…` | It polled so seldom that the command could end first. | It stops at the event. | Not counted |
+| `ScrubOfASite.MakesUp…` | Forty writes do not always fill fifteen extents. | It writes on until they do. | Not counted |
+| `DamagedHolders.NeverShorten…` | If the writes had landed in a stream, the log could rightly open. | Then it must open whole. | 15 of 40; 0 of 60 |
+| `SteadyClock.OrdersDependentWrites…` | The owner that it slowed could be the ruler, which asks nobody. | It slows one that follows. | 8 of 40; 0 of 40 |
+| `PlainWait.RestsOnNoLogsReceipt…` | A [detour](detours.md) now gets the cut-off owner a true receipt. | It cuts the detour too. | Not counted; 0 of 40 |
+| `OneSaturatedDisk.ShunsNoNode` | [A fault of the product.](bugs/overload-on-one-saturated-disk.md) | The test is unchanged. | 4 of 40; 1 of 60 |
+
+**A wrong guess.** For `SteadyClock`, I first slowed whichever owner asked for the time first. That failed 18 of 40, probably since the other owner then followed the slowed one.
+
+**What follows.** More such tests must remain, so a change to timing needs all of `make test-simulated` before it lands. Running every directed test on many seeds would find them at once, and perhaps more faults of the product. That was not done.
