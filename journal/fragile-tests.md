@@ -13,6 +13,10 @@ Some passed again a few commits later with nothing mended. So I ran those of the
 | `PlainWait.RestsOnNoLogsReceipt…` | A [detour](detours.md) now gets the cut-off owner a true receipt. | It cuts the detour too. | Not counted; 0 of 40 |
 | `OneSaturatedDisk.ShunsNoNode` | [A fault of the product.](bugs/overload-on-one-saturated-disk.md) | The test is unchanged. | 4 of 40; 1 of 60 |
 
+Two seeds failed as well. Seed 311 showed [a bug of rings](bugs/last-site-of-a-ring-loses-a-replaced-primary.md). In seed 337 the simulated operator added a node to the rack into which another was still moving, which is now rightly refused. It no longer does.
+
+Other models checked the six changes to directed tests, by reading. One found that `DamagedHolders` had become weaker, so its run without landing keeps the old demand. That mend, and the one for seed 337, had no such check.
+
 **A wrong guess.** For `SteadyClock`, I first slowed whichever owner asked for the time first. That failed 18 of 40, probably since the other owner then followed the slowed one.
 
 **What follows.** More such tests must remain, so a change to timing needs all of `make test-simulated` before it lands. Running every directed test on many seeds would find them at once, and perhaps more faults of the product. That was not done.

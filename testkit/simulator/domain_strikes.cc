@@ -7,7 +7,11 @@
 namespace harbor::simulate {
 
 void Faults::AddStandIn(Site& site, const Node& node) {
-  site.AddNode(site.SharesDomains() && rng_.Chance(0.7) ? site.DomainOf(node) : "");
+  // A node that is moving is refused in a rack that another has entered first.
+  const View view = site.view();
+  const Member* member = view.Find(node.id());
+  const bool is_moving = node.moved && (member == nullptr || member->domain != site.DomainOf(node));
+  site.AddNode(site.SharesDomains() && rng_.Chance(0.7) && !is_moving ? site.DomainOf(node) : "");
 }
 
 void Faults::BlackOutDomain(Site& site, Node& node) {

@@ -1,5 +1,6 @@
 #include "node/health/symptoms.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace harbor {
@@ -65,6 +66,28 @@ TEST(Symptoms, NoiseThatHasJustBegunOnFellowsTooMakesNoDiskStandOut) {
   };
   EXPECT_TRUE(stands_out(20));
   EXPECT_FALSE(stands_out(100));
+}
+
+// All disks are slow in the same twelve periods, but the idle fellows time only the last six.
+bool StandsOutAfterASharedBurst(int periods_ago) {
+  Delays own;
+  Delays fellow;
+  for (int ago = 39; ago >= 0; --ago) {
+    const int before_end = ago - periods_ago;
+    const bool is_slow = before_end >= 0 && before_end < 12;
+    own.Add(Symptom::kDisk, is_slow ? 600ms : 1ms);
+    const Duration timed = !is_slow ? 1ms : before_end < 2 ? 300ms : 100ms;
+    fellow.Add(Symptom::kDisk, is_slow && before_end >= 6 ? Samples::kNone : timed);
+  }
+  return StandsOut(Symptom::kDisk, 40ms, own, std::vector<FellowDelays>(7, fellow));
+}
+
+TEST(Symptoms, ABurstThatIdleFellowsHaveJustTimedMakesNoDiskStandOut) {
+  EXPECT_FALSE(StandsOutAfterASharedBurst(0));
+}
+
+TEST(OpenBug, ADiskStandsOutByAnOldBurstThatIdleFellowsTimedOnlyInPart) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(StandsOutAfterASharedBurst(25)), "StandsOut");
 }
 
 // What a node has in every period.

@@ -354,11 +354,13 @@ TEST_P(DamagedHolders, NeverShortenTheLogEvenIfTheyAnswerFirst) {
   const std::vector<Node*> holders = scenario.Holders(site);
   const Images images = ImagesOf({holders[1], holders[2]});
   const Position last = scenario.WriteWithoutExtras(3).second;
-  const bool landed = scenario.monitor().grants(site).GrantOf(kLog).is_own();
+  const bool landed = scenario.plan().options.open_log.landing_bytes > 0 &&
+                      scenario.monitor().grants(site).GrantOf(kLog).is_own();
   holders[0]->machine.LosePower();
   Inflict(scenario, damage, images);
   scenario.RunFor(20s);
-  // A stream has other holders, so the log may open, but only whole.
+  // A stream has other holders, so the log may open, but only whole. The run without landing
+  // always takes the second way.
   if (landed && site.Owner(kLog) != nullptr) {
     EXPECT_GE(scenario.ReadAll(site), last);
   } else {
