@@ -11,7 +11,7 @@ A study listed 29 of them. This is their state on the day that their fixes lande
 | `settle-outage` expires keys early. | Fixed: [it is gone](nobody-settles-an-outage.md). | |
 | A standby is read short while its source knows better. | [Fixed](doubts.md#arrears). | It gives errors instead. |
 | Emptied nodes found a cluster beside absent data. | [Fixed](bugs/recover-chooses-between-two-clusters.md). | |
-| A site that is put back serves its past. | A limit with nothing in reach. [Twin owners](bugs/former-owner-moves-its-twins-pointer.md) are fixed. | **Open** [on a very slow link](bugs/slow-link-delays-a-late-witness.md), after `recover --force`\*, and beside a later receiver\*. |
+| A site that is put back serves its past. | A limit with nothing in reach. [Twin owners](bugs/former-owner-moves-its-twins-pointer.md) and [a slow link](bugs/slow-link-delays-a-late-witness.md) are fixed. | **Open** where a round trip of 2 s lets no connection be made\*, after `recover --force`\*, and beside a later receiver\*. |
 | `SCAN` misses keys after a log moves. | [Fixed](scans-repeat.md). | **Open** if nodes exchange addresses. A slot map over an hour old is outside the promise. |
 | A peer that never heard of its pause is promoted without a warning. | Fixed with a witness. | A limit without one. |
 | A resent command counts twice. | A limit. | |

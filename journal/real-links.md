@@ -29,5 +29,5 @@ With that limit unchanged, the log now opens after 21 s, and at 700 ms after 32 
 
 ## Left
 
-- The first question to a peer has 1.5 s, and the measured round trip grows only from answers. So a pair does not work beyond about 750 ms each way.
+- A dial is given up after 2 s, so a pair does not work from 1 s each way. The limit was 750 ms until [a slow answer to the first question counted](bugs/slow-link-delays-a-late-witness.md#a-link-that-was-slower-still).
 - A path that drops the packets of TLS's handshake, or only those of replies, is not noticed.

@@ -18,7 +18,10 @@ class FirstContacts {
 
   // Waits for its turn, unless that node has answered lately or is being called already. Equal
   // questions share a call, since the second would only queue behind the first.
-  Task<Location> Ask(Callee callee, Locate request);
+  Task<Location> Ask(Callee callee, Locate request, Duration least_timeout = {});
+  // Asks a silent peer for a sign of life. Now and then it waits much longer than Ask, since only
+  // an answer tells a slow link from a cut one. The others end soon, and so notice a cut's end.
+  Task<Location> Knock(Callee callee);
   // For a call that may need a new connection.
   Duration patience() const;
   // The node that answered last, and how long answers take. Empty and 0 after some silence.
@@ -26,7 +29,7 @@ class FirstContacts {
   Duration round_trip() const { return IsHeard() ? round_trip_ : Duration{}; }
 
  private:
-  using Question = std::tuple<Address, LogId, Epoch, uint16_t>;
+  using Question = std::tuple<Address, LogId, Epoch, uint16_t, Duration>;
   struct Answer {
     std::optional<Result<Location>> result;
     Signal arrived;
@@ -34,7 +37,8 @@ class FirstContacts {
 
   bool IsHeard() const;
   bool HasAnswered(const Address& node) const;
-  Task<> Call(Callee callee, Locate request, Question question);
+  Duration slow_trip() const { return Now() < slow_until_ ? slow_trip_ : Duration{}; }
+  Task<> Call(Callee callee, Locate request, Duration least_timeout, Question question);
   void NoteAnswer(const Address& node, Duration took);
 
   Cluster& cluster_;
@@ -44,6 +48,9 @@ class FirstContacts {
   Address last_to_answer_;
   Instant heard_until_{};
   Duration round_trip_{};  // Smoothed.
+  Duration slow_trip_{};   // Of the last answer, if that took more than kLocateTimeout.
+  Instant slow_until_{};
+  Instant next_long_knock_{};
   Signal ended_;
   Scope scope_;
 };

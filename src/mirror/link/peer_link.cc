@@ -72,7 +72,7 @@ Task<> PeerLink::AwaitEndOfSilence(const Peer& peer) {
 }
 
 Task<> PeerLink::Knock(Callee node) {
-  auto answer = co_await Try(contacts_->Ask(node, {}));
+  auto answer = co_await Try(contacts_->Knock(node));
   if (!silence_) co_return;
   if (!answer.ok()) {
     silence_ = answer.error();

@@ -420,10 +420,8 @@ TEST(LostTail, ALateWitnessStopsAPrimaryWithinSomeRoundTrips) {
   EXPECT_TRUE(IsStoppedWithinSomeRoundTrips(700ms));
 }
 
-// See journal/bugs/slow-link-delays-a-late-witness.md.
-TEST(OpenBug, ALateWitnessIsNotHeardInTimeOverAVerySlowLink) {
-  const bool is_stopped = IsStoppedWithinSomeRoundTrips(1500ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stopped), "is_stopped");
+TEST(LostTail, ALateWitnessIsHeardOverAVerySlowLink) {
+  EXPECT_TRUE(IsStoppedWithinSomeRoundTrips(1500ms));
 }
 
 TEST(LostTail, APrimaryGivesAnAilingStandbyOnlyASecond) {

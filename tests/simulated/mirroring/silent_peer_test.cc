@@ -46,27 +46,51 @@ TEST(SilentPeer, IsDialledByNodeWhileAStandbyWaits) {
   EXPECT_LT(DialsPerNodeAndSecond(48, /*promote=*/false), 5);
 }
 
+std::map<LogId, Position> WriteToEachLog(Scenario& scenario) {
+  std::map<LogId, Position> written;
+  for (const LogId log : scenario.logs()) {
+    written[log] = AwaitAnswer(scenario, scenario.primary(), log, Clients::Request::kBlindWrite);
+  }
+  return written;
+}
+
+bool IsShipped(Scenario& scenario, const std::map<LogId, Position>& written) {
+  return std::ranges::all_of(written, [&](const auto& one) {
+    return scenario.primary().Owner(one.first)->Find(one.first)->Watermark("dr") >= one.second;
+  });
+}
+
 TEST(SilentPeer, GetsEveryLogWithinASecondOfACutsEnd) {
   Duration worst{};
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     Scenario scenario(PlanOf(8), seed);
     AwaitMirrored(scenario, scenario.primary());
     scenario.world().fabric().Cut("primary", "dr");
-    std::map<LogId, Position> written;
-    for (const LogId log : scenario.logs()) {
-      written[log] = AwaitAnswer(scenario, scenario.primary(), log, Clients::Request::kBlindWrite);
-    }
+    const auto written = WriteToEachLog(scenario);
     scenario.RunFor(30s + scenario.rng().Between(0ms, 3000ms));
     scenario.world().fabric().Heal();
     const Instant healed_at = Now();
-    scenario.Await("shipping", [&] {
-      return std::ranges::all_of(written, [&](const auto& one) {
-        return scenario.primary().Owner(one.first)->Find(one.first)->Watermark("dr") >= one.second;
-      });
-    });
+    scenario.Await("shipping", [&] { return IsShipped(scenario, written); });
     worst = std::max(worst, Now() - healed_at);
   }
   EXPECT_LT(worst / 1ms, 1000);
+}
+
+TEST(SilentPeer, IsFoundAgainThoughTheLinkComesBackVerySlow) {
+  for (const Duration delay : {900ms, 1500ms, 3000ms}) {
+    Scenario scenario(PlanOf(8));
+    AwaitMirrored(scenario, scenario.primary());
+    scenario.intercept = [](const Scenario::Message& message) {
+      return Scenario::Fate{.lost = CrossesLink(message)};
+    };
+    const auto written = WriteToEachLog(scenario);
+    scenario.RunFor(30s);
+    scenario.intercept = [delay](const Scenario::Message& message) {
+      return Scenario::Fate{.delay = CrossesLink(message) ? delay : Duration{}};
+    };
+    EXPECT_TRUE(scenario.RunUntil([&] { return IsShipped(scenario, written); }, 8s + 20 * delay))
+        << delay / 1ms;
+  }
 }
 
 }  // namespace
