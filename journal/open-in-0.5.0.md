@@ -9,7 +9,7 @@ A study listed 29 of them. This is their state on the day that their fixes lande
 | A wait succeeds before its write, or after a promotion dropped it. | Fixed for a wait that [names its write](waits-name-their-write.md). | A limit for a bare wait. |
 | A transaction runs where its `WATCH` is not in force. | A limit. | **Open**\* where the cluster had the watch and lost it. |
 | `settle-outage` expires keys early. | Fixed: [it is gone](nobody-settles-an-outage.md). | |
-| A standby is read short while its source knows better. | [Fixed](doubts.md#arrears). | It gives errors instead. |
+| A standby is read short while its source knows better. | [Fixed](doubts.md#arrears). | It gives errors instead. **Open** once that source dies: [`promote` does not always warn](bugs/standby-that-was-told-of-a-loss-is-promoted.md). |
 | Emptied nodes found a cluster beside absent data. | [Fixed](bugs/recover-chooses-between-two-clusters.md). | |
 | A site that is put back serves its past. | A limit with nothing in reach. [Twin owners](bugs/former-owner-moves-its-twins-pointer.md) and [a slow link](bugs/slow-link-delays-a-late-witness.md) are fixed. | **Open** where a round trip of 2 s lets no connection be made\*, after `recover --force`\*, and beside a later receiver\*. |
 | `SCAN` misses keys after a log moves. | [Fixed](scans-repeat.md). | **Open** if nodes exchange addresses. A slot map over an hour old is outside the promise. |

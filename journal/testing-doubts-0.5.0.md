@@ -7,7 +7,7 @@ A model that wrote none of it read [the change](doubts.md), and provoked what it
 - [`accept-loss --empty` passed its guard](bugs/empty-needs-no-force-beside-a-peer.md).
 - [A node of 0.4.1 waited for ever for unknown arrears](bugs/unknown-arrears-close-a-standby-of-0.4.1.md).
 - A former owner could still hand over [its twin's log](bugs/former-owner-moves-its-twins-pointer.md). We showed that only with the simulator's etcd, and saw no loss from it. A handoff now expects the claimant's key too.
-- A standby was put back whole, opened behind a cut link, and fell below full width. Its source then told it of the entries that it lacked, and died. The standby answered nil for a confirmed key, and `promote` gave no warning, though the time that it reported was true. Silence is meant to allow that, but the guarantees did not say so. They do now. A warning would need the standby to store what its source is sure of apart from what is only possible.
+- A standby was put back whole, opened behind a cut link, and fell below full width. Its source then told it of the entries that it lacked, and died. The standby answered nil for a confirmed key, and `promote` gave no warning, though the time that it reported was true. Silence is meant to allow that, but the guarantees did not say so. They do now. A warning would need the standby to store what its source is sure of apart from what is only possible. [It now does](bugs/standby-that-was-told-of-a-loss-is-promoted.md).
 
 ## Held
 

@@ -5,6 +5,8 @@
  *
  *   shows_all_confirmed   no read lacks a confirmed entry, unless the source was silent when it was last asked
  *   is_read_without_it    a standby that has found its source silent is read
+ *   told_needs_force      a standby that was told that it lacks confirmed entries, and has not got them, is promoted only by force
+ *   others_need_none      no other needs force on that account
  *
  * Each of these weakenings must fail:
  *   NO_ARREARS      a source that knows no watermark vouches for the standby
@@ -15,6 +17,11 @@
  *   NARROW          below full width nothing is put off, as in 0.4.1
  *   SILENCE_ENDS    silence ends the wait for good, as in 0.4.1
  *   NO_EXCUSE       silence does not suspend it
+ *   TOLD_IN_MEMORY  only the owner that was told knows of it
+ *   TOLD_IN_LOG     the word is kept in the log, which stores nothing below full width
+ *   ALL_POSSIBLE    what it only may have confirmed needs force too
+ *
+ * Hearing the word and storing it in etcd (mirror/loss/known_lack.h) are one step here.
  */
 
 #define MOST 3
@@ -26,7 +33,9 @@ byte inherited, highest;  /* Of the source's owner. */
 byte owed;                /* Of the standby's owner. */
 bool is_named, is_excused, must_ask;  /* The last is in the directory, or follows from the holders' restart. */
 bool is_cut, is_narrow, was_silent;
-bool shows_all_confirmed, is_read_without_it;
+byte watermark;           /* What the source is sure of. */
+byte told, stored;        /* The most of that which the standby heard while it lacked it, and its record. */
+bool shows_all_confirmed, is_read_without_it, told_needs_force, others_need_none;
 
 #ifdef NO_EXCUSE
 #define Excused false
@@ -60,6 +69,7 @@ end:
        !is_cut && !is_narrow ->
        owed = (!is_named && written < owed -> written : owed);
        confirmed = Max(confirmed, held);
+       watermark = held;
 #ifdef FORGETS
        highest = held; inherited = 0
 #else
@@ -78,6 +88,9 @@ end:
      }
   /* The standby's log moves. */
   :: atomic {
+#ifdef TOLD_IN_MEMORY
+       stored = 0;
+#endif
 #ifdef UNSTORED
        must_ask = false;
 #endif
@@ -94,6 +107,14 @@ end:
 #else
        owed = (!is_named && Max(highest, inherited) < owed -> Max(highest, inherited) : owed);
 #endif
+       told = (held < watermark -> Max(told, watermark) : told);
+#if defined(TOLD_IN_LOG)
+       stored = (is_narrow -> stored : told);
+#elif defined(ALL_POSSIBLE)
+       stored = Max(told, owed);
+#else
+       stored = told;
+#endif
        is_named = true; is_excused = false; was_silent = false
      }
   :: atomic {
@@ -104,6 +125,9 @@ end:
        is_read_without_it = !PutsOff;
        assert(is_read_without_it)
      }
+  /* `promote` looks. */
+  :: atomic { told_needs_force = held >= told || held < stored; assert(told_needs_force) }
+  :: atomic { others_need_none = held < told || held >= stored; assert(others_need_none) }
   /* The source would answer now. */
   :: atomic { held >= owed && !is_cut -> was_silent = false }
 #ifdef TIMER

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/runtime/promise.h"
+#include "mirror/loss/known_lack.h"
 #include "mirror/sites/known_sites.h"
 #include "mirror/wire/admission.h"
 
@@ -64,7 +65,24 @@ std::string WhyMayLack(const Settings& own, const Word& word, const LogDescripti
   return is_met ? "" : NotCaughtUp();
 }
 
-Task<std::string> Inquire(Site& site, std::vector<LogDescription> logs) {
+// `ids` are those of `logs`.
+std::string WhatIsMissing(const std::map<LogId, KnownLack>& lacks, std::span<const LogId> ids,
+                          std::span<const LogDescription> logs) {
+  std::string missing;
+  for (size_t i = 0; i < logs.size(); ++i) {
+    const LogDescription& log = logs[i];
+    const auto told = lacks.find(ids[i]);
+    if (told == lacks.end() || !IsFilled(log)) continue;
+    const Position last = log.end.position;
+    if (!told->second.AppliesTo(ReignOf(log.settings, log.history, last), last)) continue;
+    missing +=
+        fmt::format("{}log {} had confirmed position {} and now ends at {}",
+                    missing.empty() ? "" : ", and ", Raw(ids[i]), told->second.confirmed, last);
+  }
+  return missing;
+}
+
+Task<std::string> Inquire(Site& site, std::vector<LogId> ids, std::vector<LogDescription> logs) {
   std::map<std::string, std::vector<Address>> sources;
   for (const LogDescription& log : logs) {
     sources.try_emplace(log.origin.name, log.origin.addresses);
@@ -75,7 +93,8 @@ Task<std::string> Inquire(Site& site, std::vector<LogDescription> logs) {
     others.push_back(std::move(addresses));
   }
   const Word word = co_await SpreadWordFrom(site, std::move(others));
-  const std::string why = WhyMayLackConfirmed(site.settings(), word, logs);
+  std::string why = WhatIsMissing(co_await ReadKnownLacks(site.meta()), ids, logs);
+  if (why.empty()) why = WhyMayLackConfirmed(site.settings(), word, logs);
   co_return why.empty() ? ""
                         : fmt::format("{} may lack confirmed writes, since {}", site.name(), why);
 }
@@ -105,11 +124,12 @@ std::string WhyMayLackConfirmed(const Settings& own, const Word& word,
   return "";
 }
 
-AwaitedGuard::AwaitedGuard(Site& site, std::vector<LogDescription> logs, bool force) {
+AwaitedGuard::AwaitedGuard(Site& site, std::vector<LogId> ids, std::vector<LogDescription> logs,
+                           bool force) {
   if (force) {
     reason_.Set(std::string());
   } else {
-    reason_ = Start(scope_, Inquire(site, std::move(logs)));
+    reason_ = Start(scope_, Inquire(site, std::move(ids), std::move(logs)));
   }
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 // Keeps `promote` from a site that may lack confirmed writes. See
-// cluster/members/records/awaited.h.
+// cluster/members/records/awaited.h and mirror/loss/known_lack.h.
 
 #include "cli/operate/site.h"
 #include "mirror/sites/awaited_word.h"
@@ -19,9 +19,9 @@ std::string WhyMayLackConfirmed(const Settings& own, const Word& word,
 class AwaitedGuard {
  public:
   // Begins to ask, so that a disaster waits only once for sites that are gone.
-  AwaitedGuard(Site& site, std::vector<LogDescription> logs, bool force);
+  AwaitedGuard(Site& site, std::vector<LogId> ids, std::vector<LogDescription> logs, bool force);
 
-  // As WhyMayLackConfirmed. Nothing with `force`.
+  // What a log is known to lack, or else as WhyMayLackConfirmed. Nothing with `force`.
   Task<std::string> Look() const { return reason_.Get(); }
   Task<> RefuseUnlessAwaited() const;
 

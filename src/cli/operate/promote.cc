@@ -331,7 +331,7 @@ Task<Promotion> Promote(Site& site, PromoteOptions options) {
   if (consistent && !IsGoingBack(change)) co_await RehearseCut(site, plan);
   PrimaryGuard guard(change, options.force);
   // A run that has chosen a cut has passed it, and may have gone back since.
-  const AwaitedGuard awaited(site, logs.open, options.force || was_cut);
+  const AwaitedGuard awaited(site, logs.ids, logs.open, options.force || was_cut);
   FenceGuard fence(change, options.force, options.unfenced);
   if (options.dry_run) {
     plan.live_primary = (co_await guard.Look(logs.Askers())).name;

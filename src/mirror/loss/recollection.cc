@@ -8,6 +8,7 @@
 #include "log/format/step_back.h"
 #include "log/takeover/takeover.h"
 #include "log/takeover/witnesses.h"
+#include "mirror/loss/known_lack.h"
 #include "mirror/sites/following.h"
 #include "mirror/wire/admission.h"
 
@@ -162,6 +163,10 @@ class Scales {
     return reign_.Supersedes(source.reign) || claimed <= last_ || IsGivenUp(last_) ? 0 : claimed;
   }
 
+  KnownLack LackTold(const Recalled& source) const {
+    return {source.reign, FromSource(source, source.confirmed)};
+  }
+
   // The last entry that the peer has from this cluster, if the log lacks it. A relay is sure only
   // of the first entries of terms, unless it is taken to be the peer's `only_source`.
   Position FromPeer(const Recalled& peer, bool only_source) const {
@@ -245,7 +250,7 @@ bool HasWaivedClaims(const OpenLog& open_log, const std::string& name,
 
 // Yields whether any of `peers` was silent.
 Task<bool> AskAgain(OpenLog& open_log, PeerLinks& links, std::vector<Peer> peers, Duration patience,
-                    const std::set<ClusterId>& agreeing) {
+                    const std::set<ClusterId>& agreeing, LackRecorder& lacks) {
   LogContext& context = open_log.context;
   const DirectoryState& state = open_log.state();
   const Role role = state.settings.role.shown();
@@ -267,6 +272,7 @@ Task<bool> AskAgain(OpenLog& open_log, PeerLinks& links, std::vector<Peer> peers
   for (const auto& [name, answer] : answers) {
     // What the source still has, it ships again.
     if (IsSource(state, name)) {
+      lacks.Note(scales.LackTold(answer));
       source_lacks_some = LatestFork(state.history, last, answer.history, answer.last) < last;
       KeepFurthest(best, name, scales.FromSource(answer, answer.trimmed));
     } else if (state.settings.TakesWrites()
@@ -281,7 +287,7 @@ Task<bool> AskAgain(OpenLog& open_log, PeerLinks& links, std::vector<Peer> peers
 }
 
 // Gives the source's answer, or its silence, to the log's arrears.
-Task<> AskAboutArrears(OpenLog& open_log, PeerLinks& links) {
+Task<> AskAboutArrears(OpenLog& open_log, PeerLinks& links, LackRecorder& lacks) {
   const DirectoryState& state = open_log.state();
   Arrears& arrears = open_log.arrears;
   const Position last = open_log.entries.last();
@@ -292,10 +298,13 @@ Task<> AskAboutArrears(OpenLog& open_log, PeerLinks& links) {
   };
   const Answers poll =
       co_await AskAll(ask, {SourceOf(state)}, open_log.id(), state, last, kLongestSilenceInArrears);
-  if (arrears.doubts() != doubts || !CanBeWeighed(state, last)) co_return;
+  if (!CanBeWeighed(state, last)) co_return;
+  const Scales scales(state, last);
+  // A later doubt does not make this less true.
+  if (!poll.answers().empty()) lacks.Note(scales.LackTold(poll.answers().begin()->second));
+  if (arrears.doubts() != doubts) co_return;
   if (poll.answers().empty()) co_return arrears.NoteSilence(last);
   const Recalled& word = poll.answers().begin()->second;
-  const Scales scales(state, last);
   arrears.NoteWord(scales.FromSource(word, std::max(word.confirmed, word.possible.value_or(0))));
   const bool may_ship = word.possible.has_value() || word.confirmed > last;
   if (!may_ship || scales.FromSource(word, word.last) == 0) arrears.End();
@@ -409,6 +418,7 @@ Task<> HeedLateWitnesses(OpenLog& open_log, PeerLinks& links,
   Duration patience = kPatience;
   const Position inherited = open_log.entries.last();
   std::set<ClusterId> agreeing;
+  LackRecorder lacks(open_log.context.cluster.meta(), open_log.id());
   while (true) {
     NoteAgreeing(open_log, inherited, agreeing);
     const Settings& settings = open_log.state().settings;
@@ -422,7 +432,8 @@ Task<> HeedLateWitnesses(OpenLog& open_log, PeerLinks& links,
     }
     if (!peers.empty()) {
       const Duration limit = settings.TakesWrites() ? kPatienceWithFork : patience;
-      auto has_silent = co_await Try(AskAgain(open_log, links, std::move(peers), limit, agreeing));
+      auto has_silent =
+          co_await Try(AskAgain(open_log, links, std::move(peers), limit, agreeing, lacks));
       // So that no link is too slow for a witness.
       if (has_silent.ok() && *has_silent) patience = std::min(2 * patience, kLongestPatience);
       may_ask_at = Now() + kAskAgainInterval;
@@ -435,12 +446,13 @@ Task<> SeeArrearsThrough(OpenLog& open_log, PeerLinks& links) {
   const DirectoryState& state = open_log.state();
   LogContext& context = open_log.context;
   Arrears& arrears = open_log.arrears;
+  LackRecorder lacks(context.cluster.meta(), open_log.id());
   for (Position seen = open_log.entries.last();;) {
     const Position last = open_log.entries.last();
     if (!HasSource(state) || !CanBeWeighed(state, last)) arrears.End();
     if (arrears.Remain(last)) {
       const bool is_fed = std::exchange(seen, last) != last;
-      if (!is_fed || !arrears.is_named()) co_await AskAboutArrears(open_log, links);
+      if (!is_fed || !arrears.is_named()) co_await AskAboutArrears(open_log, links, lacks);
       co_await arrears.doubted().Wait(Now() + kPatience);
     } else if (state.owed && context.writable() && !context.LacksNodes()) {
       const auto ended = co_await Try(open_log.directory->Commit({.ends_arrears = true}).Get());

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "mirror/loss/recollection.h"
+#include "testkit/simulator/console.h"
 #include "testkit/simulator/lost_extents.h"
 #include "testkit/simulator/operator.h"
 #include "testkit/simulator/scenario.h"
@@ -301,6 +302,38 @@ class ForgetfulStandby : public testing::TestWithParam<uint64_t> {
     };
   }
 
+  // It opens behind a cut, and can store nothing by the time that its source answers.
+  void HearSourceBelowFullWidth() {
+    CutLink();
+    ASSERT_EQ(IsReadShortAfter(20s), true);
+    dr_.nodes().back().machine.Crash();
+    scenario_.RunFor(20s);
+    // A probe that came first would keep it from being told. That is the open bug below.
+    scenario_.intercept = OnlyQuestionsCross;
+    scenario_.RunFor(20s);
+  }
+
+  // Every owner that heard the source goes too.
+  void LoseSourceAndRestart() {
+    CutLink();
+    for (Node& node : dr_.nodes()) {
+      node.machine.Crash();
+    }
+    dr_.BootStopped();
+    scenario_.RunFor(30s);
+  }
+
+  Task<> Promote(bool force) {
+    Console console(dr_);
+    co_await harbor::Promote(console, {.force = force});
+  }
+
+  // Empty if it is promoted.
+  std::string Refusal(bool force = false) {
+    const Result<> outcome = scenario_.Attempt(Promote(force));
+    return outcome.ok() ? "" : outcome.error().what();
+  }
+
   Scenario scenario_{WidePair(), GetParam()};
   Site& dr_ = scenario_.dr();
   const Position confirmed_ = LoseMirroredEntries(scenario_, dr_);
@@ -344,6 +377,51 @@ TEST_P(ForgetfulStandby, ThatOpenedBehindACutAsksAfterAMoveAndAProbe) {
   EXPECT_EQ(IsReadShortAfter(10s), std::nullopt);
   scenario_.intercept = nullptr;
   EXPECT_EQ(IsReadShortAfter(20s), false);
+}
+
+TEST_P(ForgetfulStandby, ThatWasToldWhatItLacksIsPromotedOnlyByForce) {
+  HearSourceBelowFullWidth();
+  LoseSourceAndRestart();
+  const std::string refusal = Refusal();
+  const std::string missing = fmt::format("had confirmed position {}", confirmed_);
+  EXPECT_NE(refusal.find(missing), std::string::npos) << refusal;
+  EXPECT_EQ(Refusal(/*force=*/true), "");
+}
+
+TEST_P(ForgetfulStandby, ThatGotWhatItLackedNeedsNoForce) {
+  HearSourceBelowFullWidth();
+  // A takeover that heard the source would stop the log.
+  LoseSourceAndRestart();
+  ASSERT_NE(Refusal(), "");
+  scenario_.intercept = nullptr;
+  ASSERT_EQ(IsReadShortAfter(30s), false);
+  LoseSourceAndRestart();
+  EXPECT_EQ(Refusal(), "");
+}
+
+TEST_P(ForgetfulStandby, ThatWasNeverToldNeedsNoForce) {
+  CutLink();
+  ASSERT_EQ(IsReadShortAfter(20s), true);
+  EXPECT_EQ(Refusal(), "");
+}
+
+// See journal/bugs/standby-that-was-told-of-a-loss-is-promoted.md.
+using OpenBugOfAStandby = ForgetfulStandby;
+INSTANTIATE_TEST_SUITE_P(Seeds, OpenBugOfAStandby, testing::Values(1));
+
+TEST_P(OpenBugOfAStandby, ASourceThatLowersItsWatermarkFirstNeverTellsOfTheLoss) {
+  CutLink();
+  ASSERT_EQ(IsReadShortAfter(20s), true);
+  scenario_.intercept = [](const Scenario::Message& message) {
+    const bool probes = message.method == Locate::kMethod || message.method == Probe::kMethod;
+    return Scenario::Fate{.lost = CrossesLink(message) && !probes};
+  };
+  scenario_.RunFor(20s);
+  scenario_.intercept = OnlyQuestionsCross;
+  ASSERT_EQ(IsReadShortAfter(10s), std::nullopt);
+  LoseSourceAndRestart();
+  const bool is_refused = !Refusal().empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
 }
 
 TEST(LostTail, AStandbyIsPromotedThoughItNeverHeardItsSourceAfterARestart) {
