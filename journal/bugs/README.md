@@ -16,7 +16,8 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [A 3x log waits after a power cut of six nodes in uneven domains (open)](3x-log-waits-in-uneven-domains.md)
 - [Commits through streams add two waits (partly open)](streams-add-two-waits.md)
 - [Disks with no room for the smallest merge stayed full (partly open)](disks-too-full-for-any-merge.md)
-- [Overload on one saturated disk shunned nodes](overload-on-one-saturated-disk.md)
+- [Overload on one saturated disk shunned nodes (partly open)](overload-on-one-saturated-disk.md)
+- [The last site of a ring loses a replaced primary (open)](last-site-of-a-ring-loses-a-replaced-primary.md)
 - [On `3x`, `recover` waited with one node emptied and one dead (partly open)](recover-waits-with-one-node-emptied-and-one-dead.md)
 - [`harbor up` with 600 or 1,000 nodes does not come up on 32 cores (partly open)](up-with-a-thousand-nodes.md)
 - [A past that nothing running can tell from the present is served (open where something in reach knows)](a-past-with-no-trace-in-reach-is-served.md)
