@@ -14,6 +14,8 @@ constexpr double kRatePerThread = 100'000;
 constexpr size_t kGroupsPerThread = 32;
 constexpr size_t kUnpacedPipeline = 1000;
 constexpr size_t kPacedPipeline = 20'000;
+// Above those of writers and probes.
+constexpr uint32_t kFirstReadersChannel = 1 << 16;
 
 struct LogLoad {
   std::vector<LaneRecord> lanes;
@@ -48,6 +50,7 @@ class Worker {
       if (options_.by_node) lane_options.channel = lane.id % options_.plan.connections;
       coverages.push_back(
           &lanes_.emplace_back(place_, fresh, lane_options, make_script).coverage());
+      if (options_.read_percent > 0) AddReader(lanes_.back(), lane_options);
     }
     if (probed) {
       probers_.push_back(MakeProber(place_, options_.probe, log.lanes[0].first_slot, coverages));
@@ -61,6 +64,9 @@ class Worker {
     for (Lane& lane : lanes_) {
       finished_.push_back(lane.Finish());
     }
+    for (Lane& reader : readers_) {
+      reader.Finish();
+    }
   }
 
   void AddResults(Record& record) const {
@@ -71,6 +77,22 @@ class Worker {
   }
 
  private:
+  // It has another connection, where no read waits for the writes before it.
+  void AddReader(Lane& writer, Lane::Options options) {
+    const double ratio = options_.read_percent / 100;
+    options.rate *= ratio;
+    options.requests = UINT64_MAX;
+    options.track_coverage = false;
+    options.reads_beside_writes = true;
+    if (options.channel) *options.channel += kFirstReadersChannel;
+    Lane& reader =
+        readers_.emplace_back(place_, writer.record(), options, [&](const LaneRecord& reading) {
+          return LiveReadScript(options_.plan, reading, writer.record());
+        });
+    reader.KeepInStepWith(writer, ratio);
+    writer.KeepInStepWith(reader, 1 / ratio);
+  }
+
   void Tick() {
     const Duration now = place_.Elapsed();
     if (place_.fatal) control_.stop = true;
@@ -78,11 +100,13 @@ class Worker {
       length_ = std::clamp(now, 0us, length_);
 
     bool settled = true;
-    for (Lane& lane : lanes_) {
-      if (now >= 0us) lane.OfferThrough(std::min(now, length_));
-      if (now >= length_) lane.StopOffering();
-      lane.Tick();
-      settled = settled && lane.idle() && lane.coverage().caught_up();
+    for (std::list<Lane>* lanes : {&lanes_, &readers_}) {
+      for (Lane& lane : *lanes) {
+        if (now >= 0us) lane.OfferThrough(std::min(now, length_));
+        if (now >= length_) lane.StopOffering();
+        lane.Tick();
+        settled = settled && lane.idle() && lane.coverage().caught_up();
+      }
     }
     for (const auto& prober : probers_) {
       prober->Tick();
@@ -109,6 +133,7 @@ class Worker {
   boost::asio::steady_timer timer_{io_};
   Workplace place_;
   std::list<Lane> lanes_;
+  std::list<Lane> readers_;
   std::vector<std::unique_ptr<Prober>> probers_;
   Duration length_;
   Duration reported_ = 0s;
@@ -168,7 +193,8 @@ void ChooseDefaults(const Router& router, size_t groups, BenchOptions& options) 
                            : std::max<size_t>(kUnpacedPipeline / options.plan.connections, 1);
   }
   if (options.threads == 0) {
-    const size_t for_rate = options.rate / options.share.count / kRatePerThread;
+    const double with_reads = options.rate * (1 + options.read_percent / 100);
+    const size_t for_rate = with_reads / options.share.count / kRatePerThread;
     const size_t wanted = options.rate > 0 ? 1 + for_rate + groups / kGroupsPerThread : groups;
     options.threads = std::clamp<size_t>(std::thread::hardware_concurrency() / 2, 1, wanted);
   }

@@ -107,6 +107,16 @@ Duration Lane::IntendedTime(uint64_t sequence) const {
   return int64_t(std::ceil(bursts - 1e-6)) * options_.burst;
 }
 
+void Lane::KeepInStepWith(const Lane& other, double ratio) {
+  in_step_with_ = &other;
+  step_ratio_ = ratio;
+}
+
+bool Lane::IsAhead() const {
+  return in_step_with_ != nullptr &&
+         record_.offered >= (in_step_with_->record_.offered + options_.pipeline) * step_ratio_;
+}
+
 void Lane::Tick() {
   link_.Tend(!in_flight_.empty());
   Send();
@@ -124,7 +134,7 @@ void Lane::Send() {
   while (in_flight_.size() < options_.pipeline && in_flight_bytes_ < kMaxInFlightBytes &&
          out.size() < most_bytes) {
     if (next_ == record_.offered) {
-      if (paced || !started_ || !offering_ || offered_all()) break;
+      if (paced || !started_ || !offering_ || offered_all() || IsAhead()) break;
       ++record_.offered;
     }
     const size_t before = out.size();
@@ -170,10 +180,13 @@ void Lane::Settle(const Reply& reply, Duration now) {
   record_.sent = sequence + 1;
   if (reply.IsError()) return record_.unknown.Add(sequence, sequence + 1);
   if (!script_->IsRight(sequence, reply)) {
-    place_.measured.wrong.Add(
-        fmt::format("request {} of lane {} got {}", sequence, record_.id, reply.Describe()));
+    place_.measured.wrong.Add(fmt::format("{} {} of lane {} got {}",
+                                          options_.reads_beside_writes ? "read" : "request",
+                                          sequence, record_.id, reply.Describe()));
   }
-  place_.measured.At(now).latency.Add(now - request.intended);
+  Measurements& measured = place_.measured;
+  (options_.reads_beside_writes ? measured.Reads().At(now) : measured.At(now).latency)
+      .Add(now - request.intended);
   if (options_.track_coverage) coverage_.Acknowledge(sequence, now);
 }
 
@@ -196,6 +209,7 @@ void Lane::AbandonInFlight() {
 LaneRecord Lane::Finish() {
   AbandonInFlight();
   if (options_.track_coverage) coverage_.Finish(place_.Elapsed());
+  if (options_.reads_beside_writes) place_.measured.Reads().offered += record_.offered;
   record_.covered = coverage_.covered_end();
   return record_;
 }

@@ -89,6 +89,19 @@ void Complaints::Merge(const Complaints& other) {
   count = total;
 }
 
+Histogram& ReadMeasurements::At(Duration time) {
+  const size_t second = time / 1s;
+  if (second >= seconds.size()) seconds.resize(second + 1);
+  return seconds[second];
+}
+
+void ReadMeasurements::Merge(const ReadMeasurements& other) {
+  offered += other.offered;
+  for (size_t i = 0; i < other.seconds.size(); ++i) {
+    At(i * 1s).Merge(other.seconds[i]);
+  }
+}
+
 Measurements::Second& Measurements::At(Duration time) {
   const size_t second = time / 1s;
   if (second >= seconds.size()) seconds.resize(second + 1);
@@ -110,6 +123,7 @@ void Measurements::Merge(const Measurements& other) {
   }
   wrong.Merge(other.wrong);
   errors.Merge(other.errors);
+  if (other.reads) Reads().Merge(*other.reads);
 }
 
 void Record::CheckUnexpired() const {

@@ -93,6 +93,17 @@ struct Complaints {
 
 constexpr Duration kLagTick = 10ms;
 
+// Of the reads that ran beside a run's writes.
+struct ReadMeasurements {
+  uint64_t offered = 0;
+  std::vector<Histogram> seconds;  // The latency of those answered in each.
+
+  Histogram& At(Duration time);
+  void Merge(const ReadMeasurements& other);
+
+  HARBOR_FIELDS(offered, seconds);
+};
+
 // Times count from the start of the run.
 struct Measurements {
   struct Second {
@@ -105,12 +116,14 @@ struct Measurements {
   std::vector<int64_t> worst_lag_us;  // By tick.
   Complaints wrong;
   Complaints errors;
+  Added<ReadMeasurements> reads;
 
   Second& At(Duration time);
+  ReadMeasurements& Reads() { return reads ? *reads : reads.emplace(); }
   void RaiseWorstLag(size_t tick, Duration lag);
   void Merge(const Measurements& other);
 
-  HARBOR_FIELDS(seconds, worst_lag_us, wrong, errors);
+  HARBOR_FIELDS(seconds, worst_lag_us, wrong, errors, reads);
 };
 
 struct Record {

@@ -39,7 +39,12 @@ Json Counts(const Record& record) {
           {"wrong", record.measured.wrong.count}};
 }
 
-// Whether all was acknowledged, and at most a tenth of a second's worth after the load had ended.
+// Whether more than a tenth of a second's worth was answered after the load had ended.
+bool IsTooMany(uint64_t late, uint64_t offered, const Record& record) {
+  return late * ToSeconds(Duration(record.load_us)) > offered * 0.1;
+}
+
+// Whether all was acknowledged, and little of it late.
 bool KeptUp(const Record& record, const Json& counts) {
   const double length = ToSeconds(Duration(record.load_us));
   const uint64_t offered = counts["offered"];
@@ -47,7 +52,30 @@ bool KeptUp(const Record& record, const Json& counts) {
   for (size_t i = std::ceil(length); i < record.measured.seconds.size(); ++i) {
     late += record.measured.seconds[i].latency.count();
   }
-  return counts["acknowledged"] == offered && late * length <= offered * 0.1;
+  return counts["acknowledged"] == offered && !IsTooMany(late, offered, record);
+}
+
+// As with writes, late replies count in the percentiles unless the window has an end.
+void AddReads(const Record& record, Window window, Json& summary) {
+  const ReadMeasurements& reads = *record.measured.reads;
+  const double to = window.to ? *window.to : ToSeconds(Duration(record.load_us));
+  Histogram latency;
+  uint64_t answered = 0, in_time = 0, late = 0;
+  for (size_t i = 0; i < reads.seconds.size(); ++i) {
+    const uint64_t count = reads.seconds[i].count();
+    answered += count;
+    if (int64_t(i) * 1s >= Duration(record.load_us)) late += count;
+    if (i < window.from || i >= window.to.value_or(SIZE_MAX)) continue;
+    latency.Merge(reads.seconds[i]);
+    if (i < to) in_time += count;
+  }
+  summary["reads_offered"] = reads.offered;
+  summary["reads_answered"] = answered;
+  summary["reads_per_second"] = to > window.from ? std::llround(in_time / (to - window.from)) : 0;
+  summary["read_ms"] = Percentiles(latency);
+  if (answered < reads.offered || IsTooMany(late, reads.offered, record)) {
+    summary["kept_up"] = false;
+  }
 }
 
 Json Series(const Measurements& measured) {
@@ -56,6 +84,9 @@ Json Series(const Measurements& measured) {
     seconds.push_back({{"acknowledged", second.latency.count()},
                        {"write_ms", Percentiles(second.latency)},
                        {"lag_ms", Percentiles(second.lag)}});
+  }
+  for (size_t i = 0; measured.reads && i < measured.reads->seconds.size(); ++i) {
+    if (i < seconds.size()) seconds[i]["read_ms"] = Percentiles(measured.reads->seconds[i]);
   }
   Json ticks = Json::array();
   for (const int64_t lag_us : measured.worst_lag_us) {
@@ -116,6 +147,7 @@ Json Summarize(const Record& record, Window window, bool series) {
   summary["write_ms"] = Percentiles(total.latency);
   summary["lag_ms"] = Percentiles(total.lag);
   summary["worst_lag_ms"] = Percentiles(worst);
+  if (measured.reads) AddReads(record, window, summary);
   summary["wrong_examples"] = ToJson(measured.wrong);
   summary["error_examples"] = ToJson(measured.errors);
   if (series) summary["series"] = Series(measured);
@@ -136,6 +168,11 @@ std::string DescribeRun(const Json& summary) {
   text += DescribePercentiles("latency", summary["write_ms"]);
   text += DescribePercentiles("lag per write", summary["lag_ms"]);
   text += DescribePercentiles("worst log's lag", summary["worst_lag_ms"]);
+  if (summary.contains("read_ms")) {
+    text += fmt::format("{:<17} {} of {} answered ({} a second)\n", "reads",
+                        count("reads_answered"), count("reads_offered"), count("reads_per_second"));
+    text += DescribePercentiles("read latency", summary["read_ms"]);
+  }
   text += fmt::format("{:<17} {}\n", "wrong answers", count("wrong"));
   text += DescribeExamples("wrong", summary["wrong_examples"]);
   text += DescribeExamples("error", summary["error_examples"]);

@@ -84,8 +84,13 @@ class Bench : public Verb {
         ->default_str("")
         ->check(InRange<double>(1, 1e15));
     app.add_option("--workload", workload_, "What to write")->check(CLI::IsMember(kWorkloads));
-    app.add_option("--read", read_, "Write nothing; read keys at random from these records")
-        ->default_str("");
+    auto* read =
+        app.add_option("--read", read_, "Write nothing; read keys at random from these records")
+            ->default_str("");
+    app.add_option("--read-percent", options_.read_percent,
+                   "Add so many reads for each hundred writes, of keys that this run wrote")
+        ->check(InRange<double>(0, 1e6))
+        ->excludes(read);
     app.add_option("--value-bytes", plan.value_bytes, "The size of an incompressible blob")
         ->check(InRange(size_t{8}, kMaxValueBytes));
     app.add_option("--hot-percent", plan.hot_percent, "Writes that go to hot keys, not new ones")
@@ -195,6 +200,12 @@ class Bench : public Verb {
     // A load with an end of its own takes as long as it needs.
     if ((opens || options_.requests != UINT64_MAX) && seconds_->empty())
       options_.length = 24h * 365;
+    if (options_.read_percent == 0) return;
+    if (opens) Fail(Fault::kInvalid, "--read-percent is not for the workload accounts");
+    if (plan.KeysExpire() && plan.ttl_seconds * 1s <= options_.length + options_.drain) {
+      Fail(Fault::kInvalid,
+           "--read-percent needs keys that outlast the run; raise --ttl-seconds or give --seconds");
+    }
   }
 
   int Offer() {
