@@ -109,9 +109,11 @@ Task<> Committer::CommitReady() {
   } else {
     const Instant start = Now();
     const Position last = runs.back()->last;
+    const uint64_t began = proof_.NextMoment();
     // Committing at full width proves ownership too.
     co_await entries_.Append(std::move(chunks), std::move(runs));
     HARBOR_CHECK(entries_.last() >= last);
+    if (on_commit) on_commit(began);
     commit_time_ += (std::min(Now() - start, kLongestCountedCommit) - commit_time_) / 8;
   }
   for (; count > 0; --count) {

@@ -34,6 +34,9 @@ class Committer {
   Future<> Add(const Place& place, Part part);
   Task<> AwaitIdle();
 
+  // Called after each commit, with the proof's moment from before it began.
+  std::function<void(uint64_t began)> on_commit;
+
   bool idle() const { return parts_.empty(); }
   // Where the log will end once all that was added is committed.
   Applied end() const { return added_.position > entries_.last() ? added_ : entries_.end(); }

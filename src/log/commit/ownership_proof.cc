@@ -7,6 +7,7 @@ namespace harbor {
 namespace {
 
 constexpr Duration kRetryPause = 10s;
+constexpr Duration kBusyFor = 50ms;
 
 }  // namespace
 
@@ -18,6 +19,13 @@ OwnershipProof::OwnershipProof(LogContext& context, Directory& directory, LogWri
       rounds_([this] { return ProveOnce(); }) {
   scope_.Spawn(ProveAfterEtcdRestarts());
 }
+
+void OwnershipProof::NoteCommit(uint64_t began) {
+  proved_at_ = std::max(proved_at_, began);
+  commit_before_ = std::exchange(last_commit_, Now());
+}
+
+bool OwnershipProof::CommitsOften() const { return Now() < commit_before_ + kBusyFor; }
 
 // While the holders can still vouch, so that etcd's word counts again by the time they cannot.
 Task<> OwnershipProof::ProveAfterEtcdRestarts() {
@@ -33,8 +41,10 @@ Task<> OwnershipProof::ProveAfterEtcdRestarts() {
 
 Task<> OwnershipProof::ProveOnce() {
   EtcdRuns::Runs runs = context_.cluster.etcd_runs().known();
+  const uint64_t began = NextMoment();
   const Result<> proof = co_await Try(Round());
   if (proof.ok()) {
+    proved_at_ = std::max(proved_at_, began);
     proved_under_ = std::move(runs);
     co_return;
   }

@@ -12,12 +12,22 @@ namespace harbor {
 // A quorum of holders proves it. So does etcd, unless it has been restored and has forgotten an
 // heir. Its word therefore counts only if most of its members have run on since the last proof, or
 // if the nodes that were not heard are too few to have committed anything. See vouching.pml.
+//
+// So does the commit of entries that this owner made, since every heir has those.
 class OwnershipProof {
  public:
   OwnershipProof(LogContext& context, Directory& directory, LogWriter* writer);
 
   // Throws kNotOwner, or kUnavailable if neither the holders nor etcd can tell.
   Task<> Prove() { return rounds_.Join(); }
+
+  // Moments are counted, and not timed, so no clock decides what proves what.
+  uint64_t NextMoment() { return ++moments_; }
+  bool IsProvedAfter(uint64_t moment) const { return proved_at_ > moment; }
+  // New entries of this owner's, which no other node had at that moment, are committed.
+  void NoteCommit(uint64_t began);
+  // Whether another such commit is likely to begin soon.
+  bool CommitsOften() const;
 
  private:
   Task<> ProveOnce();
@@ -30,6 +40,10 @@ class OwnershipProof {
   Directory& directory_;
   LogWriter* const writer_;      // Null if the log is read-only.
   EtcdRuns::Runs proved_under_;  // All began before the claim or a proof that succeeded.
+  uint64_t moments_ = 0;
+  uint64_t proved_at_ = 0;  // No heir was serving at this moment.
+  Instant last_commit_{};
+  Instant commit_before_{};
   SharedRounds rounds_;
   Scope scope_;
 };

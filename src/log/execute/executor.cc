@@ -65,6 +65,7 @@ Executor::Executor(LogContext& context, Directory& directory, LogEntries& entrie
       committer_(context, entries, proof, turn),
       large_turn_(context, applier, work_),
       scope_(context.CloseOnError()) {
+  committer_.on_commit = std::bind_front(&OwnershipProof::NoteCommit, &proof_);
   scope_.Spawn(Run());
   scope_.Spawn(WatchForStalls());
 }

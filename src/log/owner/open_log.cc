@@ -83,6 +83,16 @@ class OpenLog::Served final : public ServedLog {
     return Start(open_log_->scope, ConfirmSureLast()).Get();
   }
 
+  std::optional<uint64_t> ExpectProof() override {
+    if (closed() || !open_log_->proof.CommitsOften()) return std::nullopt;
+    if (!settings().TakesWrites() || open_log_->context.unsure.since()) return std::nullopt;
+    return open_log_->proof.NextMoment();
+  }
+
+  bool IsProvedAfter(uint64_t moment) const override {
+    return !closed() && open_log_->proof.IsProvedAfter(moment);
+  }
+
   Task<std::vector<RunPtr>> ReadLog(Position from, size_t byte_limit, Priority priority) override {
     if (closed()) return Gone<std::vector<RunPtr>>().Get();
     return Start(open_log_->scope, ReadConfirmed(from, byte_limit, priority)).Get();

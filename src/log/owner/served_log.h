@@ -31,6 +31,10 @@ class ServedLog {
   virtual Position committed() const = 0;
   // The last committed position, linearizably.
   virtual Task<Position> ConfirmLast() = 0;
+  // For a caller that will wait anyway. If a commit is likely to prove ownership meanwhile, this
+  // names the present moment, and `committed` is confirmed once IsProvedAfter says so.
+  virtual std::optional<uint64_t> ExpectProof() { return std::nullopt; }
+  virtual bool IsProvedAfter(uint64_t /*moment*/) const { return false; }
 
   // Committed entries from `from` on: about `byte_limit` at most, at least one if there is one.
   // Throws kNotFound below the first retained entry.

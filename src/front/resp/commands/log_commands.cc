@@ -142,8 +142,11 @@ Task<> HarborWait(Client& client, Args args, Reply& reply) {
 Task<> ReplyWatermark(Log log, LogId id, std::string peer, Position wanted, Instant deadline,
                       Reply& reply) {
   log->RequireNotOutranked();
-  const Position last = co_await log->ConfirmLast();
-  co_await AwaitLog(*log, deadline, [&] { return log->Watermark(peer).value_or(0) >= wanted; });
+  const auto is_reached = [&] { return log->Watermark(peer).value_or(0) >= wanted; };
+  const std::optional<uint64_t> asked = is_reached() ? std::nullopt : log->ExpectProof();
+  const Position last = asked ? log->committed() : co_await log->ConfirmLast();
+  co_await AwaitLog(*log, deadline, is_reached);
+  if (asked && !log->IsProvedAfter(*asked)) co_await log->ConfirmLast();
   log->RequireNotOutranked();
   const std::optional<Position> watermark = log->Watermark(peer);
   reply.Array(3);
