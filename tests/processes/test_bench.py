@@ -223,3 +223,18 @@ def test_bad_input_names_its_cause(shared_pair, start_redis, tmp_path):
     harbor("bench", "--server", start_redis(), *SHORT, "--record", record)
     record.write_bytes(record.read_bytes()[:-20])
     assert "damaged" in harbor("bench", "--report", record, expect=2).stderr
+
+
+def test_the_writes_that_end_exposed_are_those_that_dr_lacks(start_pair, tmp_path):
+    pair = start_pair(dr=14)
+    record, dr = tmp_path / "run.rec", pair.config("dr")
+    bench = start_bench("-c", pair.config("primary"), "--exposure", dr, "--rate", 2000, "--seconds",
+                        600, "--drain-seconds", 5, "--hot-percent", 0, "--record", record)
+    await_writes(pair, 500)
+    pair.link("--cut")
+    await_writes(pair, 100)
+    bench.send_signal(signal.SIGINT)
+    run = finish(bench)
+    found = json.loads(harbor("bench", "-c", dr, "--check", record, "--acknowledged", "--json",
+                              expect=1).stdout)
+    assert 0 < found["missing"] == run["exposed_at_end"] <= run["acknowledged"] - run["covered"]

@@ -31,7 +31,8 @@ class Worker {
         place_{.io = io_, .router = router, .timeout = options.timeout},
         length_(options.length) {}
 
-  void Add(const LogLoad& log, double rate) {
+  // Yields its exposure, if that is measured.
+  Exposure* Add(uint32_t number, const LogLoad& log, double rate) {
     const bool probed = options_.probe.kind != LagProbe::kNone;
     Lane::Options lane_options = {
         .rate = rate / log.lanes.size(),
@@ -52,15 +53,20 @@ class Worker {
           &lanes_.emplace_back(place_, fresh, lane_options, make_script).coverage());
       if (options_.read_percent > 0) AddReader(lanes_.back(), lane_options);
     }
+    Exposure* const exposure =
+        options_.standby ? &exposures_.emplace_back(place_.measured, number, coverages) : nullptr;
     if (probed) {
-      probers_.push_back(MakeProber(place_, options_.probe, log.lanes[0].first_slot, coverages));
+      probers_.push_back(
+          MakeProber(place_, options_.probe, log.lanes[0].first_slot, coverages, exposure));
     }
+    return exposure;
   }
 
   void Run(Instant start) {
     place_.start = start;
     Tick();
     io_.run();
+    ended_ = place_.Elapsed();
     for (Lane& lane : lanes_) {
       finished_.push_back(lane.Finish());
     }
@@ -69,8 +75,11 @@ class Worker {
     }
   }
 
-  void AddResults(Record& record) const {
+  void AddResults(Record& record) {
     if (place_.fatal) throw *place_.fatal;
+    for (Exposure& exposure : exposures_) {
+      exposure.Finish(ended_);
+    }
     record.load_us = std::max(record.load_us, length_.count());
     record.lanes.insert(record.lanes.end(), finished_.begin(), finished_.end());
     record.measured.Merge(place_.measured);
@@ -112,6 +121,9 @@ class Worker {
       prober->Tick();
     }
     place_.lines.Flush();
+    for (Exposure& exposure : exposures_) {
+      exposure.Tick(now);
+    }
     ReportProgress(now);
 
     const bool over = now >= length_ + options_.drain || (now >= length_ && settled);
@@ -134,7 +146,9 @@ class Worker {
   Workplace place_;
   std::list<Lane> lanes_;
   std::list<Lane> readers_;
+  std::list<Exposure> exposures_;
   std::vector<std::unique_ptr<Prober>> probers_;
+  Duration ended_{};
   Duration length_;
   Duration reported_ = 0s;
   std::vector<LaneRecord> finished_;
@@ -186,6 +200,9 @@ void ChooseDefaults(const Router& router, size_t groups, BenchOptions& options) 
   if (options.probe.kind == LagProbe::kAuto) {
     options.probe.kind = router.is_harbor() ? LagProbe::kWatermark : LagProbe::kNone;
   }
+  if (options.standby && options.probe.kind != LagProbe::kWatermark) {
+    Fail(Fault::kInvalid, "exposure is measured only beside writes to Harbor, with its watermarks");
+  }
   if (options.by_node) options.probe.channel = options.plan.connections;
   if (options.pipeline == 0) {
     options.pipeline = options.rate > 0
@@ -213,28 +230,36 @@ Record RunBench(Router& router, BenchOptions options, Control& control) {
     workers.emplace_back(router, options, control);
   }
   const double total_weight = logs.size() - 1 + options.skew;
+  std::map<uint32_t, Exposure*> exposures;
   for (size_t group = 0; group < groups.size(); ++group) {
     for (const size_t i : groups[group]) {
-      workers[group % workers.size()].Add(logs[i], options.rate * logs[i].weight / total_weight);
+      exposures[i] = workers[group % workers.size()].Add(
+          i, logs[i], options.rate * logs[i].weight / total_weight);
     }
   }
 
   const Duration start_at = options.start_at.value_or(SinceUnixEpoch() + kLeadTime);
   const Duration wait = start_at - SinceUnixEpoch();
   if (wait < 0s) Fail(Fault::kInvalid, "the start time passed {:.1f} s ago", -ToSeconds(wait));
+  const Instant start = Now() + wait;
+  std::optional<CommitWatcher> watcher;
+  if (options.standby) {
+    watcher.emplace(*options.standby, options.share.index, options.share.count, exposures, start,
+                    control.stop);
+  }
   {
     std::vector<std::jthread> threads;
-    const Instant start = Now() + wait;
     for (Worker& worker : workers) {
       threads.emplace_back([&worker, start] { worker.Run(start); });
     }
   }
+  if (watcher) watcher->Finish();
 
   Record record{.plan = options.plan,
                 .reads = options.reads.has_value(),
                 .lag_measured = options.probe.kind != LagProbe::kNone,
                 .start_unix_us = start_at.count()};
-  for (const Worker& worker : workers) {
+  for (Worker& worker : workers) {
     worker.AddResults(record);
   }
   std::ranges::sort(record.lanes, {}, &LaneRecord::id);

@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "cli/load/commit_watcher.h"
 #include "cli/load/prober.h"
 
 namespace harbor::load {
@@ -32,6 +33,7 @@ struct BenchOptions {
   Share share;
   std::optional<Duration> start_at;  // Since the Unix epoch.
   ProbeOptions probe;
+  std::optional<Standby> standby;  // Where to measure exposure.
 };
 
 // How a caller follows and ends a long operation, from any thread.

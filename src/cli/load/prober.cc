@@ -81,11 +81,12 @@ class Probe {
 class WatermarkProber : public Prober {
  public:
   WatermarkProber(Workplace& place, const ProbeOptions& options, uint32_t slot,
-                  std::vector<Coverage*> lanes)
+                  std::vector<Coverage*> lanes, Exposure* exposure)
       : place_(place),
         options_(options),
         key_(KeyInSlot("bench:probe:", slot)),
         lanes_(std::move(lanes)),
+        exposure_(exposure),
         probe_(place, slot, options.channel, std::bind_front(&WatermarkProber::OnAnswer, this)) {}
 
   // Asking again on the tick, not on the answer, bounds the rate of probes.
@@ -99,6 +100,7 @@ class WatermarkProber : public Prober {
 
  private:
   void OnAnswer(const Reply& reply, Counts acknowledged) {
+    if (exposure_ != nullptr) exposure_->NoteSample(acknowledged, reply.At(1).AsInteger());
     samples_.Add(std::move(acknowledged), reply.At(1).AsInteger());
     if (reply.At(2).Is(Reply::Kind::kNil)) return;
     watermark_ = std::max<Position>(watermark_, reply.At(2).AsInteger());
@@ -107,12 +109,15 @@ class WatermarkProber : public Prober {
       lanes_[lane]->Cover(samples_.Covered(lane, watermark_), now);
     }
     samples_.Forget(watermark_);
+    // This stands in for the commits of a node that died before it had told of them.
+    if (exposure_ != nullptr) exposure_->NoteCommit(1, watermark_, now);
   }
 
   Workplace& place_;
   const ProbeOptions options_;
   const Bytes key_;
   const std::vector<Coverage*> lanes_;
+  Exposure* const exposure_;
   Probe probe_;
   PositionSamples samples_;
   Position watermark_ = 0;
@@ -173,9 +178,9 @@ class WaitProber : public Prober {
 }  // namespace
 
 std::unique_ptr<Prober> MakeProber(Workplace& place, const ProbeOptions& options, uint32_t slot,
-                                   std::vector<Coverage*> lanes) {
+                                   std::vector<Coverage*> lanes, Exposure* exposure) {
   if (options.kind == LagProbe::kWatermark) {
-    return std::make_unique<WatermarkProber>(place, options, slot, std::move(lanes));
+    return std::make_unique<WatermarkProber>(place, options, slot, std::move(lanes), exposure);
   }
   return std::make_unique<WaitProber>(place, options, slot, std::move(lanes));
 }

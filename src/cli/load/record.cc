@@ -108,19 +108,34 @@ Measurements::Second& Measurements::At(Duration time) {
   return seconds[second];
 }
 
-void Measurements::RaiseWorstLag(size_t tick, Duration lag) {
-  if (tick >= worst_lag_us.size()) worst_lag_us.resize(tick + 1);
-  worst_lag_us[tick] = std::max(worst_lag_us[tick], lag.count());
+void Measurements::RaiseWorstLag(Figure figure, size_t tick, Duration lag, uint32_t log) {
+  std::vector<int64_t>& worst = figure == Figure::kOwner ? worst_lag_us
+                                : figure == Figure::kAny ? worst_any_lag_us
+                                                         : worst_exposure_us;
+  if (tick >= worst.size()) worst.resize(tick + 1);
+  most_exposed_log.resize(worst_exposure_us.size());
+  if (lag.count() <= worst[tick]) return;
+  worst[tick] = lag.count();
+  if (figure == Figure::kExposure) most_exposed_log[tick] = log;
 }
 
 void Measurements::Merge(const Measurements& other) {
   for (size_t i = 0; i < other.seconds.size(); ++i) {
     At(i * 1s).latency.Merge(other.seconds[i].latency);
     At(i * 1s).lag.Merge(other.seconds[i].lag);
+    At(i * 1s).exposure.Merge(other.seconds[i].exposure);
   }
   for (size_t tick = 0; tick < other.worst_lag_us.size(); ++tick) {
-    RaiseWorstLag(tick, Duration(other.worst_lag_us[tick]));
+    RaiseWorstLag(Figure::kOwner, tick, Duration(other.worst_lag_us[tick]));
   }
+  for (size_t tick = 0; tick < other.worst_any_lag_us.size(); ++tick) {
+    RaiseWorstLag(Figure::kAny, tick, Duration(other.worst_any_lag_us[tick]));
+  }
+  for (size_t tick = 0; tick < other.worst_exposure_us.size(); ++tick) {
+    RaiseWorstLag(Figure::kExposure, tick, Duration(other.worst_exposure_us[tick]),
+                  other.most_exposed_log.at(tick));
+  }
+  exposed_at_end += other.exposed_at_end;
   wrong.Merge(other.wrong);
   errors.Merge(other.errors);
   if (other.reads) Reads().Merge(*other.reads);

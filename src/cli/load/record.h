@@ -104,12 +104,20 @@ struct ReadMeasurements {
   HARBOR_FIELDS(offered, seconds);
 };
 
+// Until when an acknowledged write counts towards the lag.
+enum class Figure {
+  kOwner,     // The log's owner says that a watermark covers it.
+  kAny,       // Any node of the primary says so.
+  kExposure,  // The standby has committed it.
+};
+
 // Times count from the start of the run.
 struct Measurements {
   struct Second {
     Histogram latency;  // Of the requests acknowledged in this second.
     Histogram lag;      // Likewise.
-    HARBOR_FIELDS(latency, lag);
+    Histogram exposure;
+    HARBOR_FIELDS(latency, lag, exposure);
   };
 
   std::vector<Second> seconds;
@@ -117,13 +125,18 @@ struct Measurements {
   Complaints wrong;
   Complaints errors;
   Added<ReadMeasurements> reads;
+  std::vector<int64_t> worst_any_lag_us;
+  std::vector<int64_t> worst_exposure_us;  // Empty if it was not measured.
+  std::vector<uint32_t> most_exposed_log;
+  uint64_t exposed_at_end = 0;  // Acknowledged writes that the standby was never seen to commit.
 
   Second& At(Duration time);
   ReadMeasurements& Reads() { return reads ? *reads : reads.emplace(); }
-  void RaiseWorstLag(size_t tick, Duration lag);
+  void RaiseWorstLag(Figure figure, size_t tick, Duration lag, uint32_t log = 0);
   void Merge(const Measurements& other);
 
-  HARBOR_FIELDS(seconds, worst_lag_us, wrong, errors, reads);
+  HARBOR_FIELDS(seconds, worst_lag_us, wrong, errors, reads, worst_any_lag_us, worst_exposure_us,
+                most_exposed_log, exposed_at_end);
 };
 
 struct Record {

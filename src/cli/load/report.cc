@@ -78,6 +78,23 @@ void AddReads(const Record& record, Window window, Json& summary) {
   }
 }
 
+Json WorstOf(const std::vector<int64_t>& ticks_us, Duration from, Duration to) {
+  Histogram worst;
+  const size_t end_tick = std::min<size_t>(to / kLagTick, ticks_us.size());
+  for (size_t tick = from / kLagTick; tick < end_tick; ++tick) {
+    worst.Add(Duration(ticks_us[tick]));
+  }
+  return Percentiles(worst);
+}
+
+Json TicksOf(const std::vector<int64_t>& ticks_us) {
+  Json ticks = Json::array();
+  for (const int64_t lag_us : ticks_us) {
+    ticks.push_back(Milliseconds(Duration(lag_us)));
+  }
+  return ticks;
+}
+
 Json Series(const Measurements& measured) {
   Json seconds = Json::array();
   for (const Measurements::Second& second : measured.seconds) {
@@ -88,11 +105,12 @@ Json Series(const Measurements& measured) {
   for (size_t i = 0; measured.reads && i < measured.reads->seconds.size(); ++i) {
     if (i < seconds.size()) seconds[i]["read_ms"] = Percentiles(measured.reads->seconds[i]);
   }
-  Json ticks = Json::array();
-  for (const int64_t lag_us : measured.worst_lag_us) {
-    ticks.push_back(Milliseconds(Duration(lag_us)));
-  }
-  return {{"seconds", seconds}, {"tick_ms", Milliseconds(kLagTick)}, {"worst_lag_ms", ticks}};
+  return {{"seconds", seconds},
+          {"tick_ms", Milliseconds(kLagTick)},
+          {"worst_lag_ms", TicksOf(measured.worst_lag_us)},
+          {"worst_any_lag_ms", TicksOf(measured.worst_any_lag_us)},
+          {"worst_exposure_ms", TicksOf(measured.worst_exposure_us)},
+          {"most_exposed_log", measured.most_exposed_log}};
 }
 
 std::string DescribePercentiles(std::string_view label, const Json& percentiles) {
@@ -133,12 +151,8 @@ Json Summarize(const Record& record, Window window, bool series) {
        ++i) {
     total.latency.Merge(measured.seconds[i].latency);
     total.lag.Merge(measured.seconds[i].lag);
+    total.exposure.Merge(measured.seconds[i].exposure);
     if (int64_t(i) * 1s < to) in_time += measured.seconds[i].latency.count();
-  }
-  Histogram worst;
-  const size_t end_tick = std::min<size_t>(to / kLagTick, measured.worst_lag_us.size());
-  for (size_t tick = from / kLagTick; tick < end_tick; ++tick) {
-    worst.Add(Duration(measured.worst_lag_us[tick]));
   }
 
   Json summary = Counts(record);
@@ -146,7 +160,12 @@ Json Summarize(const Record& record, Window window, bool series) {
   summary["acknowledged_per_second"] = to > from ? std::llround(in_time / ToSeconds(to - from)) : 0;
   summary["write_ms"] = Percentiles(total.latency);
   summary["lag_ms"] = Percentiles(total.lag);
-  summary["worst_lag_ms"] = Percentiles(worst);
+  summary["exposure_ms"] = Percentiles(total.exposure);
+  summary["worst_lag_ms"] = WorstOf(measured.worst_lag_us, from, to);
+  summary["worst_any_lag_ms"] = WorstOf(measured.worst_any_lag_us, from, to);
+  summary["worst_exposure_ms"] = WorstOf(measured.worst_exposure_us, from, to);
+  summary["exposed_at_end"] =
+      measured.worst_exposure_us.empty() ? Json(nullptr) : Json(measured.exposed_at_end);
   if (measured.reads) AddReads(record, window, summary);
   summary["wrong_examples"] = ToJson(measured.wrong);
   summary["error_examples"] = ToJson(measured.errors);
@@ -168,6 +187,8 @@ std::string DescribeRun(const Json& summary) {
   text += DescribePercentiles("latency", summary["write_ms"]);
   text += DescribePercentiles("lag per write", summary["lag_ms"]);
   text += DescribePercentiles("worst log's lag", summary["worst_lag_ms"]);
+  text += DescribePercentiles("by any node", summary["worst_any_lag_ms"]);
+  text += DescribePercentiles("worst exposure", summary["worst_exposure_ms"]);
   if (summary.contains("read_ms")) {
     text += fmt::format("{:<17} {} of {} answered ({} a second)\n", "reads",
                         count("reads_answered"), count("reads_offered"), count("reads_per_second"));

@@ -138,6 +138,11 @@ class Bench : public Verb {
     app.add_option("--lag", probe_, "How to learn what the peer holds; auto is for Harbor only")
         ->check(CLI::IsMember(kProbes));
     app.add_option("--peer", peer_, "Harbor's peer; by default the file's first, or dr");
+    auto* exposure = app.add_option("--exposure", standby_config_,
+                                    "Ask the standby with this TOML file when it held each write");
+    app.add_option("--exposure-password-file", standby_password_file_,
+                   "The user's password there, if it differs")
+        ->needs(exposure);
     AddTime(app, "--probe-ms", options_.probe.interval, 1ms, "The longest time between probes")
         ->check(InRange<double>(1, 1000));
     AddTime(app, "--drain-seconds", options_.drain, 1s,
@@ -180,10 +185,21 @@ class Bench : public Verb {
     }
     if (servers_.empty())
       Fail(Fault::kInvalid, "name a server, with -c FILE or --server HOST:PORT");
-    return load::Router(servers_,
-                        {.tls = authority_.empty() ? nullptr : load::TrustAuthority(authority_),
-                         .user = user_,
-                         .password = ClientPassword(password_file_)});
+    return load::Router(servers_, CredentialsOf(authority_, password_file_));
+  }
+
+  load::Credentials CredentialsOf(const std::string& authority,
+                                  const std::string& password_file) const {
+    return {.tls = authority.empty() ? nullptr : load::TrustAuthority(authority),
+            .user = user_,
+            .password = ClientPassword(password_file)};
+  }
+
+  load::Standby FindStandby() const {
+    const Config config = LoadConfig(standby_config_);
+    return {
+        ClientAddresses(config),
+        CredentialsOf(ClientAuthority(config), standby_password_file_.value_or(password_file_))};
   }
 
   void ChooseWorkload() {
@@ -215,6 +231,7 @@ class Bench : public Verb {
       Fail(Fault::kInvalid, "cannot write {}: {}", record_, std::strerror(errno));
     }
     if (!read_.empty()) options_.reads = load::LoadRecords(read_);
+    if (!standby_config_.empty()) options_.standby = FindStandby();
     load::Router router = Connect();
     if (start_at_) options_.start_at = load::FromSeconds(*start_at_);
     // Clients that start together must agree on the seed.
@@ -258,7 +275,8 @@ class Bench : public Verb {
   CLI::Option* seconds_ = nullptr;
   load::Control control_;
   load::Window window_;
-  std::string config_, authority_, user_, password_file_, peer_, record_;
+  std::string config_, authority_, user_, password_file_, peer_, record_, standby_config_;
+  std::optional<std::string> standby_password_file_;
   std::string workload_ = "payments";
   std::string probe_ = "auto";
   std::vector<std::string> servers_, read_, check_, report_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "log/commit/record_limits.h"
+#include "log/format/recent_commits.h"
 #include "mirror/link/bundler.h"
 #include "mirror/wire/admission.h"
 
@@ -29,7 +30,9 @@ NewPiece CheckedPieceOf(LandingBatch batch) {
 Task<Landed> LandFromPeer(Lander& lander, Land message) {
   const Instant arrived_at = Now();
   std::vector<Future<>> receipts;
+  std::vector<RecentCommits::Commit> ranges;
   for (LandingBatch& batch : BatchesIn(message)) {
+    ranges.push_back({.log = batch.log, .first = batch.chunk.first, .last = batch.chunk.last});
     receipts.push_back(lander.Take(CheckedPieceOf(std::move(batch)), message.round));
   }
   if (!std::ranges::all_of(receipts, &Future<>::ready)) {
@@ -38,7 +41,10 @@ Task<Landed> LandFromPeer(Lander& lander, Land message) {
   Landed landed;
   for (size_t i = 0; i < receipts.size(); ++i) {
     const Result<> outcome = co_await receipts[i].Outcome();
-    if (outcome.ok()) continue;
+    if (outcome.ok()) {
+      RecentCommits::OfThisNode().Note(ranges[i].log, ranges[i].first, ranges[i].last);
+      continue;
+    }
     const Error error = outcome.Is(Fault::kNoSpace) ? DisksAreFull() : outcome.error();
     landed.refused[i] = {error.fault(), error.what()};
   }

@@ -3,6 +3,7 @@
 #include "cluster/members/placement/placement.h"
 #include "cluster/members/records/levels.h"
 #include "core/runtime/stages.h"
+#include "log/format/recent_commits.h"
 #include "mirror/sink/new_values.h"
 #include "mirror/sites/catch_up.h"
 #include "mirror/sites/following.h"
@@ -320,6 +321,7 @@ Task<> Sink::CommitAndAnswer(Committer::Place place, Committer::Part part, Posit
   }
   if (log.stored() < last) co_await log.Store();
   HARBOR_CHECK(open_log_.context.writable() && log.stored() >= last);
+  RecentCommits::OfThisNode().Note(open_log_.context.claim.log(), 1, log.stored());
   const Duration pace = std::min(kPaceFactor * committer_.commit_time(), kSlowestPace);
   const Duration held = std::min<Duration>(Now() - waiting.held_from, 1min);
   Reply(waiting, BatchReceipt{log.stored(), open_log_.state().history.IdAt(log.stored()),

@@ -7,6 +7,7 @@
 #include "front/resp/session/entry_name.h"
 #include "front/resp/session/log_page.h"
 #include "front/resp/session/peer_wait.h"
+#include "log/format/recent_commits.h"
 
 namespace harbor::resp {
 namespace {
@@ -199,6 +200,24 @@ Task<> HarborLog(Client& client, Args args, Reply& reply) {
                           [&](Log log) { return ReplyLogPage(log, page, reply); });
 }
 
+Task<> HarborCommits(Client& /*client*/, Args args, Reply& reply) {
+  const Instant since{Duration(CountArg(args[1]))};
+  const uint64_t part = CountArg(args[2]);
+  const uint64_t parts = CountArg(args[3]);
+  if (part >= parts) Reject("ERR the part counts from 0, and must be below the number of parts");
+  std::vector<RecentCommits::Commit> wanted = RecentCommits::OfThisNode().Since(since);
+  std::erase_if(wanted, [&](const auto& commit) { return Raw(commit.log) % parts != part; });
+  reply.Array(1 + 4 * wanted.size());
+  reply.Integer(Now().time_since_epoch().count());
+  for (const RecentCommits::Commit& commit : wanted) {
+    reply.Integer(Raw(commit.log));
+    reply.Integer(commit.first);
+    reply.Integer(commit.last);
+    reply.Integer(commit.at.time_since_epoch().count());
+  }
+  co_return;
+}
+
 Command Overlapping(Command command) {
   command.overlaps = true;
   return command;
@@ -219,6 +238,7 @@ Commands LogCommands() {
                         kReadOnly, HarborWait, kOneKey)),
       Overlapping(Alone("harbor.watermark", "key peer [above milliseconds]", -3, kReadOnly,
                         HarborWatermark, kOneKey)),
+      Alone("harbor.commits", "since part parts", 4, kReadOnly, HarborCommits),
       // The log holds values that have since been deleted.
       {.name = "harbor.log",
        .usage = "log from count [skip] [AFTER token]",
