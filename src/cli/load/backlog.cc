@@ -32,10 +32,9 @@ void Backlog::SampleTicks(Duration time) {
 }
 
 void Backlog::Charge(Duration acknowledged_at, Duration covered_at, uint64_t count) {
-  if (figure_ == Figure::kAny) return;
-  Measurements::Second& second = measured_.At(acknowledged_at);
-  Histogram& lags = figure_ == Figure::kOwner ? second.lag : second.exposure;
-  lags.Add(covered_at - acknowledged_at, count);
+  const Duration lag = covered_at - acknowledged_at;
+  if (figure_ == Figure::kOwner) measured_.At(acknowledged_at).lag.Add(lag, count);
+  if (figure_ == Figure::kExposure) measured_.Exposed().At(acknowledged_at).Add(lag, count);
 }
 
 void Backlog::Cover(uint64_t count, Duration time) {
@@ -56,7 +55,7 @@ void Backlog::Finish(Duration now) {
   SampleTicks(now);
   for (const Burst& burst : waiting_) {
     Charge(burst.time, now, burst.count);
-    if (figure_ == Figure::kExposure) measured_.exposed_at_end += burst.count;
+    if (figure_ == Figure::kExposure) measured_.Exposed().at_end += burst.count;
   }
 }
 

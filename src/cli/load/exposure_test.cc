@@ -18,7 +18,7 @@ class ExposureOfALog : public testing::Test {
 
   Duration Worst() {
     exposure_.Finish(1s);
-    return measured_.seconds.at(0).exposure.max();
+    return measured_.exposure->seconds.at(0).max();
   }
 
   Measurements measured_;
@@ -33,9 +33,9 @@ TEST_F(ExposureOfALog, EndsAtTheCommitAndNotAtTheWatermark) {
   exposure_.NoteCommit(1, 100, 0ms);
   exposure_.NoteCommit(101, 110, 28ms);
   EXPECT_EQ(Worst(), 23ms);
-  EXPECT_EQ(measured_.worst_exposure_us[2], 15'000);
-  EXPECT_EQ(measured_.most_exposed_log[2], 7);
-  EXPECT_EQ(measured_.worst_exposure_us[3], 0);
+  EXPECT_EQ(measured_.exposure->worst_us[2], 15'000);
+  EXPECT_EQ(measured_.exposure->worst_log[2], 7);
+  EXPECT_EQ(measured_.exposure->worst_us[3], 0);
 }
 
 TEST_F(ExposureOfALog, ACommitBeyondAGapCountsOnceTheGapIsFilled) {
@@ -46,7 +46,7 @@ TEST_F(ExposureOfALog, ACommitBeyondAGapCountsOnceTheGapIsFilled) {
   exposure_.NoteCommit(111, 120, 38ms);
   exposure_.NoteCommit(101, 110, 90ms);
   EXPECT_EQ(Worst(), 85ms);
-  EXPECT_EQ(measured_.seconds[0].exposure.Percentile(1) / 1ms, 75);
+  EXPECT_EQ(measured_.exposure->seconds[0].Percentile(1) / 1ms, 75);
 }
 
 TEST_F(ExposureOfALog, TheLastRepliesOfADeadOwnerNeedNoSample) {

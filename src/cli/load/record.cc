@@ -20,6 +20,12 @@ constexpr size_t kMaxExamples = 10;
 
 Bytes ChecksumOf(BytesView body) { return fmt::format("{:08x}", Crc32c(body)); }
 
+template <class T>
+T& GrownTo(std::vector<T>& items, size_t index) {
+  if (index >= items.size()) items.resize(index + 1);
+  return items[index];
+}
+
 Record LoadRecord(const std::string& path) {
   const std::ifstream file(path, std::ios::binary);
   if (!file) Fail(Fault::kInvalid, "cannot read {}: {}", path, std::strerror(errno));
@@ -89,11 +95,7 @@ void Complaints::Merge(const Complaints& other) {
   count = total;
 }
 
-Histogram& ReadMeasurements::At(Duration time) {
-  const size_t second = time / 1s;
-  if (second >= seconds.size()) seconds.resize(second + 1);
-  return seconds[second];
-}
+Histogram& ReadMeasurements::At(Duration time) { return GrownTo(seconds, time / 1s); }
 
 void ReadMeasurements::Merge(const ReadMeasurements& other) {
   offered += other.offered;
@@ -102,40 +104,46 @@ void ReadMeasurements::Merge(const ReadMeasurements& other) {
   }
 }
 
-Measurements::Second& Measurements::At(Duration time) {
-  const size_t second = time / 1s;
-  if (second >= seconds.size()) seconds.resize(second + 1);
-  return seconds[second];
+Histogram& ExposureMeasurements::At(Duration time) { return GrownTo(seconds, time / 1s); }
+
+void ExposureMeasurements::RaiseWorst(size_t tick, Duration lag, uint32_t log) {
+  GrownTo(worst_log, tick);
+  if (lag.count() <= GrownTo(worst_us, tick)) return;
+  worst_us[tick] = lag.count();
+  worst_log[tick] = log;
 }
 
+void ExposureMeasurements::Merge(const ExposureMeasurements& other) {
+  for (size_t i = 0; i < other.seconds.size(); ++i) {
+    GrownTo(seconds, i).Merge(other.seconds[i]);
+  }
+  for (size_t tick = 0; tick < other.worst_us.size(); ++tick) {
+    RaiseWorst(tick, Duration(other.worst_us[tick]), other.worst_log.at(tick));
+  }
+  at_end += other.at_end;
+}
+
+Measurements::Second& Measurements::At(Duration time) { return GrownTo(seconds, time / 1s); }
+
 void Measurements::RaiseWorstLag(Figure figure, size_t tick, Duration lag, uint32_t log) {
-  std::vector<int64_t>& worst = figure == Figure::kOwner ? worst_lag_us
-                                : figure == Figure::kAny ? worst_any_lag_us
-                                                         : worst_exposure_us;
-  if (tick >= worst.size()) worst.resize(tick + 1);
-  most_exposed_log.resize(worst_exposure_us.size());
-  if (lag.count() <= worst[tick]) return;
-  worst[tick] = lag.count();
-  if (figure == Figure::kExposure) most_exposed_log[tick] = log;
+  if (figure == Figure::kExposure) return Exposed().RaiseWorst(tick, lag, log);
+  if (figure == Figure::kAny && !worst_any_lag_us) worst_any_lag_us.emplace();
+  int64_t& worst = GrownTo(figure == Figure::kAny ? *worst_any_lag_us : worst_lag_us, tick);
+  worst = std::max(worst, lag.count());
 }
 
 void Measurements::Merge(const Measurements& other) {
   for (size_t i = 0; i < other.seconds.size(); ++i) {
     At(i * 1s).latency.Merge(other.seconds[i].latency);
     At(i * 1s).lag.Merge(other.seconds[i].lag);
-    At(i * 1s).exposure.Merge(other.seconds[i].exposure);
   }
   for (size_t tick = 0; tick < other.worst_lag_us.size(); ++tick) {
     RaiseWorstLag(Figure::kOwner, tick, Duration(other.worst_lag_us[tick]));
   }
-  for (size_t tick = 0; tick < other.worst_any_lag_us.size(); ++tick) {
-    RaiseWorstLag(Figure::kAny, tick, Duration(other.worst_any_lag_us[tick]));
+  for (size_t tick = 0; other.worst_any_lag_us && tick < other.worst_any_lag_us->size(); ++tick) {
+    RaiseWorstLag(Figure::kAny, tick, Duration((*other.worst_any_lag_us)[tick]));
   }
-  for (size_t tick = 0; tick < other.worst_exposure_us.size(); ++tick) {
-    RaiseWorstLag(Figure::kExposure, tick, Duration(other.worst_exposure_us[tick]),
-                  other.most_exposed_log.at(tick));
-  }
-  exposed_at_end += other.exposed_at_end;
+  if (other.exposure) Exposed().Merge(*other.exposure);
   wrong.Merge(other.wrong);
   errors.Merge(other.errors);
   if (other.reads) Reads().Merge(*other.reads);

@@ -104,6 +104,19 @@ struct ReadMeasurements {
   HARBOR_FIELDS(offered, seconds);
 };
 
+struct ExposureMeasurements {
+  std::vector<Histogram> seconds;  // Of the writes acknowledged in each.
+  std::vector<int64_t> worst_us;   // By tick.
+  std::vector<uint32_t> worst_log;
+  uint64_t at_end = 0;  // The acknowledged writes that the standby was never seen to commit.
+
+  Histogram& At(Duration time);
+  void RaiseWorst(size_t tick, Duration lag, uint32_t log);
+  void Merge(const ExposureMeasurements& other);
+
+  HARBOR_FIELDS(seconds, worst_us, worst_log, at_end);
+};
+
 // Until when an acknowledged write counts towards the lag.
 enum class Figure {
   kOwner,     // The log's owner says that a watermark covers it.
@@ -116,8 +129,7 @@ struct Measurements {
   struct Second {
     Histogram latency;  // Of the requests acknowledged in this second.
     Histogram lag;      // Likewise.
-    Histogram exposure;
-    HARBOR_FIELDS(latency, lag, exposure);
+    HARBOR_FIELDS(latency, lag);
   };
 
   std::vector<Second> seconds;
@@ -125,18 +137,16 @@ struct Measurements {
   Complaints wrong;
   Complaints errors;
   Added<ReadMeasurements> reads;
-  std::vector<int64_t> worst_any_lag_us;
-  std::vector<int64_t> worst_exposure_us;  // Empty if it was not measured.
-  std::vector<uint32_t> most_exposed_log;
-  uint64_t exposed_at_end = 0;  // Acknowledged writes that the standby was never seen to commit.
+  Added<std::vector<int64_t>> worst_any_lag_us;
+  Added<ExposureMeasurements> exposure;
 
   Second& At(Duration time);
   ReadMeasurements& Reads() { return reads ? *reads : reads.emplace(); }
+  ExposureMeasurements& Exposed() { return exposure ? *exposure : exposure.emplace(); }
   void RaiseWorstLag(Figure figure, size_t tick, Duration lag, uint32_t log = 0);
   void Merge(const Measurements& other);
 
-  HARBOR_FIELDS(seconds, worst_lag_us, wrong, errors, reads, worst_any_lag_us, worst_exposure_us,
-                most_exposed_log, exposed_at_end);
+  HARBOR_FIELDS(seconds, worst_lag_us, wrong, errors, reads, worst_any_lag_us, exposure);
 };
 
 struct Record {

@@ -87,6 +87,22 @@ Json WorstOf(const std::vector<int64_t>& ticks_us, Duration from, Duration to) {
   return Percentiles(worst);
 }
 
+// Earlier releases asked only owners.
+const std::vector<int64_t>& AnyLagOf(const Measurements& measured) {
+  return measured.worst_any_lag_us ? *measured.worst_any_lag_us : measured.worst_lag_us;
+}
+
+void AddExposure(const ExposureMeasurements& exposure, Window window, Duration to, Json& summary) {
+  Histogram each;
+  for (size_t i = window.from; i < std::min(window.to.value_or(SIZE_MAX), exposure.seconds.size());
+       ++i) {
+    each.Merge(exposure.seconds[i]);
+  }
+  summary["exposure_ms"] = Percentiles(each);
+  summary["worst_exposure_ms"] = WorstOf(exposure.worst_us, int64_t(window.from) * 1s, to);
+  summary["exposed_at_end"] = exposure.at_end;
+}
+
 Json TicksOf(const std::vector<int64_t>& ticks_us) {
   Json ticks = Json::array();
   for (const int64_t lag_us : ticks_us) {
@@ -105,12 +121,15 @@ Json Series(const Measurements& measured) {
   for (size_t i = 0; measured.reads && i < measured.reads->seconds.size(); ++i) {
     if (i < seconds.size()) seconds[i]["read_ms"] = Percentiles(measured.reads->seconds[i]);
   }
-  return {{"seconds", seconds},
-          {"tick_ms", Milliseconds(kLagTick)},
-          {"worst_lag_ms", TicksOf(measured.worst_lag_us)},
-          {"worst_any_lag_ms", TicksOf(measured.worst_any_lag_us)},
-          {"worst_exposure_ms", TicksOf(measured.worst_exposure_us)},
-          {"most_exposed_log", measured.most_exposed_log}};
+  Json series = {{"seconds", seconds},
+                 {"tick_ms", Milliseconds(kLagTick)},
+                 {"worst_lag_ms", TicksOf(measured.worst_lag_us)},
+                 {"worst_any_lag_ms", TicksOf(AnyLagOf(measured))}};
+  if (measured.exposure) {
+    series["worst_exposure_ms"] = TicksOf(measured.exposure->worst_us);
+    series["most_exposed_log"] = measured.exposure->worst_log;
+  }
+  return series;
 }
 
 std::string DescribePercentiles(std::string_view label, const Json& percentiles) {
@@ -151,7 +170,6 @@ Json Summarize(const Record& record, Window window, bool series) {
        ++i) {
     total.latency.Merge(measured.seconds[i].latency);
     total.lag.Merge(measured.seconds[i].lag);
-    total.exposure.Merge(measured.seconds[i].exposure);
     if (int64_t(i) * 1s < to) in_time += measured.seconds[i].latency.count();
   }
 
@@ -160,12 +178,9 @@ Json Summarize(const Record& record, Window window, bool series) {
   summary["acknowledged_per_second"] = to > from ? std::llround(in_time / ToSeconds(to - from)) : 0;
   summary["write_ms"] = Percentiles(total.latency);
   summary["lag_ms"] = Percentiles(total.lag);
-  summary["exposure_ms"] = Percentiles(total.exposure);
   summary["worst_lag_ms"] = WorstOf(measured.worst_lag_us, from, to);
-  summary["worst_any_lag_ms"] = WorstOf(measured.worst_any_lag_us, from, to);
-  summary["worst_exposure_ms"] = WorstOf(measured.worst_exposure_us, from, to);
-  summary["exposed_at_end"] =
-      measured.worst_exposure_us.empty() ? Json(nullptr) : Json(measured.exposed_at_end);
+  summary["worst_any_lag_ms"] = WorstOf(AnyLagOf(measured), from, to);
+  if (measured.exposure) AddExposure(*measured.exposure, window, to, summary);
   if (measured.reads) AddReads(record, window, summary);
   summary["wrong_examples"] = ToJson(measured.wrong);
   summary["error_examples"] = ToJson(measured.errors);
@@ -188,7 +203,7 @@ std::string DescribeRun(const Json& summary) {
   text += DescribePercentiles("lag per write", summary["lag_ms"]);
   text += DescribePercentiles("worst log's lag", summary["worst_lag_ms"]);
   text += DescribePercentiles("by any node", summary["worst_any_lag_ms"]);
-  text += DescribePercentiles("worst exposure", summary["worst_exposure_ms"]);
+  text += DescribePercentiles("worst exposure", summary.value("worst_exposure_ms", Json()));
   if (summary.contains("read_ms")) {
     text += fmt::format("{:<17} {} of {} answered ({} a second)\n", "reads",
                         count("reads_answered"), count("reads_offered"), count("reads_per_second"));
