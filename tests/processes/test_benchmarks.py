@@ -99,6 +99,8 @@ def test_hosts_play_one_schedule_and_the_report_merges_it(fleet, tmp_path):
     table = finish(python("-m", "testkit.fleet.report", tmp_path / "out", *PROGRAMS[2:]))
     assert "| Scheduled faults that took place | 2 of 2 |" in table
     assert "| Records that passed | 2 of 2 |" in table
+    assert re.search(r"Worst log, \*exposure\*: p99 ms\*\* \| \*\*\d", table)
+    assert "| Hosts: the median; 90%; the highest |" in table
 
 
 def test_servers_stop_early_if_a_host_is_missing_or_no_load_flows(fleet, tmp_path):
