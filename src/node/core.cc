@@ -155,7 +155,7 @@ class RunningCore final : public Core {
   }
 
   Peer Source() {
-    for (uint32_t number = 0; number < cluster_.settings().logs; ++number) {
+    for (uint32_t number = 0; number < cluster_.view().log_count(); ++number) {
       if (!host_->Find(LogId{number})) continue;
       const Origin& origin = host_->Get(LogId{number}).open_log.state().origin;
       if (!origin.addresses.empty()) return {origin.name, origin.addresses};

@@ -44,6 +44,9 @@ Site::Site(Deployment& deployment, SitePlan plan)
     ledgers_.emplace_back(deployment.verdict(), fmt::format("{} log {}", name(), Raw(log)),
                           plan_.filter, timeline);
   }
+  for (const auto& [log, child] : deployment.plan().splits.children()) {
+    etcd().Apply({.put = {{ChildKey(log), PackMeta(child)}}});
+  }
 }
 
 void Site::AddBranchLedger(LogId log, Position fork) {

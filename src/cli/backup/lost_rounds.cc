@@ -8,7 +8,7 @@ namespace harbor {
 
 Task<std::optional<std::string>> FindLostRounds(Site& site, ObjectStore& store, LogRange logs) {
   co_await site.Refresh();
-  RangeAmong(logs, site.settings().logs);
+  RangeAmong(logs, site.view().log_count());
   const std::vector<uint64_t> names = co_await PossibleHoldsOf(store);
   const auto log_at = [logs](size_t i) { return static_cast<LogId>(logs.first + i); };
   const auto ask = [&](size_t i) { return site.CallOwner(ReadHolds{log_at(i), names}); };

@@ -43,11 +43,11 @@ class Restorer {
     if (options_.time.age) wish.date_ms = WallNow() - *options_.time.age / 1ms;
     contents_ = co_await ReadExistingContents(store_);
     co_await site_.RefreshToChange();
-    if (const uint32_t logs = contents_.source.value().logs; logs != site_.settings().logs) {
+    if (const LogMap logs = contents_.source.value().log_map(); logs != site_.view().log_map()) {
       Fail(Fault::kRefused, "the backup has {0} logs, and {1} has {2}; make it with --logs {0}",
-           logs, site_.name(), site_.settings().logs);
+           logs.size(), site_.name(), site_.view().log_count());
     }
-    const LogRange logs = RangeAmong(options_.logs, site_.settings().logs);
+    const LogRange logs = RangeAmong(options_.logs, site_.view().log_count());
     const RestorePoint point = co_await Begin(wish);
     RequireSameWish(point);
     if (const Settings settings = site_.settings(); !settings.TakesWrites()) {

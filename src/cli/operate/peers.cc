@@ -109,7 +109,7 @@ Task<SinkState> ProbeOnce(Network& link, const Peer& peer, LogId log, const LogD
 Task<std::vector<LogDescription>> DescribeOwnLogs(Site& site) {
   if (!site.settings().role.Is<roles::Founding>()) co_return co_await site.DescribeLogs();
   const LogDescription empty{.settings = Transition(site.settings(), role_events::Insist{})};
-  co_return std::vector(site.settings().logs, empty);
+  co_return std::vector(site.view().log_count(), empty);
 }
 
 Task<ClusterId> CheckPeer(Site& site, Network& link, Peer peer, bool force) {

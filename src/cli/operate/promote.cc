@@ -99,7 +99,7 @@ Task<> Describe(Site& site, Logs& logs, bool needs_all, bool once_bound = true) 
 // Turns a plan for the logs of `planned` into the report on all.
 Task<Promotion> Report(Site& site, Promotion promotion, std::vector<LogId> planned,
                        const Logs& logs) {
-  std::vector<Promotion::Log> all(site.settings().logs, {.known = false});
+  std::vector<Promotion::Log> all(site.view().log_count(), {.known = false});
   for (size_t i = 0; i < planned.size(); ++i) {
     all[Raw(planned[i])] = promotion.logs[i];
   }
@@ -292,7 +292,7 @@ Task<Promotion> Found(RoleChange& change, PromoteOptions options) {
   }
   const Settings& settings = change.settings();
   co_return Promotion{.reign = {settings.id, settings.era},
-                      .logs = std::vector<Promotion::Log>(settings.logs)};
+                      .logs = std::vector<Promotion::Log>(change.site().view().log_count())};
 }
 
 }  // namespace
@@ -313,7 +313,7 @@ Task<Promotion> Promote(Site& site, PromoteOptions options) {
   // A log that does not answer may be about to drop its entries.
   const bool needs_all = consistent || was_cut || IsGoingBack(change);
   Logs logs;
-  for (uint32_t log = 0; log < site.settings().logs; ++log) {
+  for (uint32_t log = 0; log < site.view().log_count(); ++log) {
     logs.ids.push_back(LogId{log});
   }
   // Below full width a standby's logs bind no settings, though its nodes still change those.

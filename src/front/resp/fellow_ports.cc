@@ -91,10 +91,10 @@ Task<> FellowPorts::ReadOwners() {
   if (Now() < may_read_at_) co_await SleepUntil(may_read_at_);
   const Settings& settings = cluster_.settings();
   MetaStore::Transaction read;
-  for (uint32_t log = 0; log < settings.logs; ++log) {
+  for (uint32_t log = 0; log < cluster_.view().log_count(); ++log) {
     read.get.push_back(OwnerKey(LogId{log}));
   }
-  for (const LogId log : settings.branches.Logs(settings.logs)) {
+  for (const LogId log : settings.branches.Logs(cluster_.view().log_count())) {
     read.get.push_back(OwnerKey(log));
   }
   may_read_at_ =
@@ -109,7 +109,7 @@ Task<std::vector<Truth>> FellowPorts::ShownHere(Branch branch) {
   const harbor::Branch* of = branch ? view.settings.branches.Numbered(*branch) : nullptr;
   if (branch && of == nullptr) Fail(Fault::kUnavailable, "the branch has ended");
   std::vector<Truth> shown;
-  for (uint32_t number = 0; number < view.settings.logs; ++number) {
+  for (uint32_t number = 0; number < view.log_count(); ++number) {
     const LogId log = of != nullptr ? of->LogFor(LogId{number}) : LogId{number};
     shown.push_back(WasShownFor(view, log, cluster_.self(), hour_old));
   }

@@ -69,7 +69,7 @@ std::vector<Holding> WithOpenBranches(const Survey& survey, std::vector<Holding>
   std::erase_if(open.all, [](const Branch& one) {
     return one.stage != Branch::Stage::kOpen && !IsOldCopy(one);
   });
-  for (const Holding& claim : FindClaims(survey, open.Logs(survey.view.settings.logs))) {
+  for (const Holding& claim : FindClaims(survey, open.Logs(survey.view.log_count()))) {
     if (claim.log == nullptr || !claim.log->has_lost) claims.push_back(claim);
   }
   return claims;
@@ -78,7 +78,7 @@ std::vector<Holding> WithOpenBranches(const Survey& survey, std::vector<Holding>
 std::map<std::string, std::vector<OpenGaps>> GapsOfBranches(const Survey& survey) {
   const Settings& settings = survey.view.settings;
   std::map<std::string, std::vector<OpenGaps>> gaps;
-  for (const Holding& claim : FindClaims(survey, settings.branches.Logs(settings.logs))) {
+  for (const Holding& claim : FindClaims(survey, settings.branches.Logs(survey.view.log_count()))) {
     if (claim.log == nullptr || !claim.log->open_gaps) continue;
     const Branch& branch = *settings.branches.Numbered(BranchNumberOf(claim.log->id));
     gaps[branch.name].push_back(*claim.log->open_gaps);
@@ -489,8 +489,8 @@ Report BuildReport(const Survey& survey) {
   report.keeps_old_copy = std::ranges::any_of(settings.branches.all, IsOldCopy);
   report.branches_lack_space = MustGiveWay(survey.view, GiveWay::kBranchGrowth);
   report.branch_gaps = GapsOfBranches(survey);
-  report.backup = ReportBackup(survey, std::span(claims).first(settings.logs));
-  report.history = ReportHistory(survey, std::span(claims).first(settings.logs));
+  report.backup = ReportBackup(survey, std::span(claims).first(survey.view.log_count()));
+  report.history = ReportHistory(survey, std::span(claims).first(survey.view.log_count()));
   report.storage = ReportStorage(report.nodes, claims);
   report.storage.exhausted = !HasRoomForDeletes(survey.view);
   report.advice = Advise(report);

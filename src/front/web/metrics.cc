@@ -76,7 +76,7 @@ void AddCluster(const Series& node, const View& view) {
              "Whether the cluster was the primary and has been replaced.");
   node.Gauge("harbor_cluster_witness", settings.witness.has_value(),
              "Whether the cluster has a witness.");
-  node.Gauge("harbor_cluster_logs", settings.logs, "Logs in the cluster.");
+  node.Gauge("harbor_cluster_logs", view.log_count(), "Logs in the cluster.");
   node.Gauge("harbor_cluster_data_blocks", settings.code.k, "Blocks needed to read a stripe.");
   node.Gauge("harbor_cluster_parity_blocks", settings.code.m, "Blocks that a stripe may lose.");
   const auto down = std::ranges::count_if(view.members, [](const auto& member) {

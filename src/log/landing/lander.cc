@@ -123,7 +123,8 @@ std::optional<Error> Lander::WhyNotTake(const NewPiece& batch) {
   if (!context.writable()) return Error(Fault::kUnavailable, context.standing.Describe());
   if (!HasRoom(context.cluster)) return Error(Fault::kNoSpace, "the cluster's disks are full");
   const LogId log = batch.piece.log;
-  if (Raw(log) >= state().settings.logs) return Error(Fault::kInvalid, "there is no such log");
+  if (Raw(log) >= context.cluster.view().log_count())
+    return Error(Fault::kInvalid, "there is no such log");
   if (batch.piece.chunk.bytes.size() > kMaxPieceBytes) {
     return Error(Fault::kInvalid, "this batch is not for a lander");
   }

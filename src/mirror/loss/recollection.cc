@@ -85,7 +85,7 @@ Task<Recalled> KeepAsking(Cluster& cluster, PeerLink& link, Peer peer, Recall re
       Result<Recalled>& result = answer->result;
       if (result.ok() || result.Is(Fault::kRefused)) co_return std::move(*result);
     }
-    const Duration pause = RetryPause(cluster.settings(), kRetryAfterFailure, asked_at - began);
+    const Duration pause = RetryPause(cluster.view(), kRetryAfterFailure, asked_at - began);
     co_await SleepUntil(asked_at + std::min(pause, kPatience / 2));
   }
 }

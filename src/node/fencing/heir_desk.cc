@@ -26,7 +26,7 @@ Task<Empty> End(Cluster& cluster, Pact pact) {
   RequireHeir(cluster.settings(), pact);
   co_await ChangeOwnSettings(cluster, [pact](Settings& settings) { EndAsHeir(settings, pact); });
   Gather<LogDescription> logs;
-  for (uint32_t number = 0; number < std::min(kLogsAsked, cluster.settings().logs); ++number) {
+  for (uint32_t number = 0; number < std::min(kLogsAsked, cluster.view().log_count()); ++number) {
     const LogId log{number};
     logs.Add(0, cluster.Call(cluster.view().OwnerOf(log).node,
                              DescribeLog{log, cluster.settings().version}));

@@ -141,7 +141,7 @@ Task<> PactKeeper::Arm(Settings own) {
   const Pact& pact = *own.pact;
   if (std::exchange(charge_->bound_pact, pact.number) != pact.number) charge_->bound.clear();
   Gather<LogDescription> logs;
-  for (uint32_t number = 0; number < own.logs; ++number) {
+  for (uint32_t number = 0; number < cluster_.view().log_count(); ++number) {
     const LogId log{number};
     if (charge_->bound.contains(log)) continue;
     logs.Add(number,
@@ -153,7 +153,7 @@ Task<> PactKeeper::Arm(Settings own) {
       charge_->bound.insert(static_cast<LogId>(log->tag));
     }
   }
-  if (charge_->bound.size() < own.logs) co_return;
+  if (charge_->bound.size() < cluster_.view().log_count()) co_return;
   co_await CallWitness(cluster_.network(), *own.witness, ArmPact{pact});
   spdlog::info("this cluster serves on a lease, so a promotion can fence it");
 }

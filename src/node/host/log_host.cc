@@ -80,7 +80,7 @@ Task<> MakeLossesKnown(LogContext& context) {
   co_await VoidGrantsWhileLost(context, [&] {
     const Settings& settings = context.cluster.settings();
     const LogId log = context.claim.log();
-    if (Raw(log) < settings.logs && settings.TakesEntries()) {
+    if (Raw(log) < context.cluster.view().log_count() && settings.TakesEntries()) {
       notices.Spawn(GiveNoticeOfLoss(context.cluster, log));
     }
   });
@@ -272,7 +272,7 @@ Task<> LogHost::Hold(LogId log) {
 Duration LogHost::PauseAfterFailing(LogId log) {
   // A log with an owner in name is claimed when that node starts, as all may be doing.
   const size_t rivals =
-      ownerless_since_.contains(log) ? ownerless_since_.size() : view().settings.logs;
+      ownerless_since_.contains(log) ? ownerless_since_.size() : view().log_count();
   return retries_.try_emplace(log, BackoffAmong(rivals, kClaimPause)).first->second.Next();
 }
 

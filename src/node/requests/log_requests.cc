@@ -156,7 +156,7 @@ Task<Empty> OnOfferEvidence(LogHost& host, OfferEvidence offer) {
 }
 
 Task<Position> OnAcceptLoss(Cluster& cluster, LogHost& host, AcceptLoss request) {
-  const bool is_shipped = Raw(request.log) < cluster.settings().logs;
+  const bool is_shipped = Raw(request.log) < cluster.view().log_count();
   if (is_shipped && cluster.settings().TakesEntries() && host.HasLost(request.log)) {
     co_await GiveNoticeOfLoss(cluster, request.log);
   }

@@ -29,7 +29,7 @@ class Scans : public testing::Test {
     Settle();
     for (int i = 0; i < 40; ++i) {
       const Bytes key = *keys.insert(fmt::format("pay{}", i));
-      Node* owner = site.Owner(LogOfSlot(SlotOf(key), scenario.plan().logs));
+      Node* owner = site.Owner(scenario.plan().log_map().LogOf(SlotOf(key)));
       EXPECT_EQ(Ask(*owner, {"SET", key, "1"}).text, "OK");
     }
   }

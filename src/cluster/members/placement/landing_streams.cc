@@ -25,7 +25,7 @@ uint32_t FirstChoiceCount(const View& view) {
   const auto nodes = static_cast<uint32_t>(std::ranges::count_if(
       view.members, [](const auto& one) { return one.second.duty != Duty::kEvicted; }));
   const uint32_t senders =
-      std::min(view.settings.logs, nodes * (view.settings.TakesEntries() ? kSourcesPerNode : 1));
+      std::min(view.log_count(), nodes * (view.settings.TakesEntries() ? kSourcesPerNode : 1));
   return std::max<uint32_t>(1, (senders + kSendersPerStream - 1) / kSendersPerStream);
 }
 
@@ -134,7 +134,7 @@ std::vector<Move> PlanForBusyNodes(const View& view, const FitOwners& fit) {
   if (lacking.empty()) return {};
   const uint32_t shared = SharedCount(view);
   std::vector<Move> moves;
-  for (uint32_t place = 0; place < PossibleCount(view.settings.logs); ++place) {
+  for (uint32_t place = 0; place < PossibleCount(view.log_count()); ++place) {
     const NodeId owner = view.OwnerOf(StreamAt(place)).node;
     if (lacking.erase(owner) == 0 && place >= shared) moves.push_back({StreamAt(place), owner});
   }
@@ -165,21 +165,21 @@ std::vector<LogId> LogsAndPossibleStreams(uint32_t logs) {
 
 std::vector<LogId> ExistingStreams(const View& view) {
   std::vector<LogId> streams;
-  for (uint32_t place = 0; place < PossibleCount(view.settings.logs); ++place) {
+  for (uint32_t place = 0; place < PossibleCount(view.log_count()); ++place) {
     if (Exists(view, StreamAt(place))) streams.push_back(StreamAt(place));
   }
   return streams;
 }
 
 std::vector<LogId> LogsAndStreams(const View& view) {
-  std::vector<LogId> all = Logs(view.settings.logs);
+  std::vector<LogId> all = Logs(view.log_count());
   std::ranges::copy(ExistingStreams(view), std::back_inserter(all));
   return all;
 }
 
 std::vector<LogId> AllLogs(const View& view) {
   std::vector<LogId> all = LogsAndStreams(view);
-  std::ranges::copy(view.settings.branches.Logs(view.settings.logs), std::back_inserter(all));
+  std::ranges::copy(view.settings.branches.Logs(view.log_count()), std::back_inserter(all));
   return all;
 }
 
@@ -209,7 +209,7 @@ std::vector<LogId> StreamsOfNode(const View& view, NodeId node) {
 std::vector<Move> PlanStreamMoves(const View& view, bool create) {
   const uint32_t needed = create ? SharedCount(view) : 0;
   std::vector<LogId> streams;
-  for (uint32_t place = 0; place < PossibleCount(view.settings.logs); ++place) {
+  for (uint32_t place = 0; place < PossibleCount(view.log_count()); ++place) {
     if (place < needed || Exists(view, StreamAt(place))) streams.push_back(StreamAt(place));
   }
   const FitOwners fit(view);

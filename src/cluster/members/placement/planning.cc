@@ -85,7 +85,7 @@ std::vector<Move> PlanMovesFrom(LogId first, const View& view, bool balance) {
 
   std::vector<std::vector<LogId>> owned(nodes.size());
   std::vector<Move> moves;
-  for (uint32_t number = 0; number < view.settings.logs; ++number) {
+  for (uint32_t number = 0; number < view.log_count(); ++number) {
     const LogId log{Raw(first) + number};
     const NodeId node = view.OwnerOf(log).node;
     const Member* owner = view.Find(node);

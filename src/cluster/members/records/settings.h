@@ -20,7 +20,7 @@ struct Settings {
   ClusterId id{};
   std::string name;
   Code code;
-  uint32_t logs = 0;
+  uint32_t logs = 0;        // Those with which it was created. The view has them all.
   uint32_t generation = 0;  // How often etcd's contents were rebuilt.
   RoleState role;           // It, the era, `followed` and `leader` change only through Transition.
   uint64_t era = 0;         // Grows with each promotion. A later era supersedes an earlier one.

@@ -67,6 +67,9 @@ bool View::Merge(const MetaStore::Record& record) {
   } else if (record.key.starts_with(kOwnerPrefix)) {
     const auto log = static_cast<LogId>(std::stoul(record.key.substr(kOwnerPrefix.size())));
     SetOwner(log, UnpackMeta<Owner>(record.value));
+  } else if (record.key.starts_with(kChildPrefix)) {
+    const auto log = static_cast<LogId>(std::stoul(record.key.substr(kChildPrefix.size())));
+    splits.Set(log, UnpackMeta<ChildLog>(record.value));
   }
   records_[record.key] = record;
   if (record.revision > newest_.revision && record.key != CompleteKey()) newest_ = record;

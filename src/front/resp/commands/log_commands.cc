@@ -186,9 +186,11 @@ Task<> HarborLog(Client& client, Args args, Reply& reply) {
     args = args.first(args.size() - 2);
   }
   if (args.size() > 5) RejectArity("harbor.log");
-  const uint32_t logs = client.node.view().settings.logs;
+  const LogMap logs = client.node.view().log_map();
   const uint64_t id = CountArg(args[1]);
-  if (id >= logs) Reject("ERR no such log: this cluster has logs 0 to {}", logs - 1);
+  if (id >= logs.size()) Reject("ERR no such log: this cluster has logs 0 to {}", logs.size() - 1);
+  const auto slot = logs.FirstSlotOf(static_cast<LogId>(id));
+  if (!slot) Reject("ERR no such log: log {} has no slots", id);
   const Position from = CountArg(args[2]);
   if (from == 0) Reject("ERR positions start at 1");
   LogPage page{from, CountArg(args[3]), {}, client.node.options.max_reply_bytes, after};
@@ -196,8 +198,7 @@ Task<> HarborLog(Client& client, Args args, Reply& reply) {
     if (page.count != 1) Reject("ERR the count must be 1 if effects are skipped");
     page.skip = CountArg(args[4]);
   }
-  co_await client.ShowLog(FirstSlot(id, logs),
-                          [&](Log log) { return ReplyLogPage(log, page, reply); });
+  co_await client.ShowLog(*slot, [&](Log log) { return ReplyLogPage(log, page, reply); });
 }
 
 Task<> HarborCommits(Client& /*client*/, Args args, Reply& reply) {

@@ -62,9 +62,10 @@ uint16_t Client::SlotFor(const Command& command, Args args) const {
 }
 
 uint16_t Client::NearestSlot() const {
-  const uint32_t logs = node.view().settings.logs;
-  for (uint32_t log = 0; log < logs; ++log) {
-    if (node.RouteOf(LogId{log}).here) return FirstSlot(log, logs);
+  const LogMap logs = node.view().log_map();
+  for (uint32_t log = 0; log < logs.size(); ++log) {
+    if (!node.RouteOf(LogId{log}).here) continue;
+    if (const auto slot = logs.FirstSlotOf(LogId{log})) return *slot;
   }
   return 0;
 }
