@@ -43,9 +43,12 @@ class Restorer {
     if (options_.time.age) wish.date_ms = WallNow() - *options_.time.age / 1ms;
     contents_ = co_await ReadExistingContents(store_);
     co_await site_.RefreshToChange();
-    if (const LogMap logs = contents_.source.value().log_map(); logs != site_.view().log_map()) {
+    if (const uint32_t logs = contents_.source.value().logs; logs != site_.view().log_count()) {
       Fail(Fault::kRefused, "the backup has {0} logs, and {1} has {2}; make it with --logs {0}",
-           logs.size(), site_.name(), site_.view().log_count());
+           logs, site_.name(), site_.view().log_count());
+    }
+    if (contents_.source->log_map() != site_.view().log_map()) {
+      Fail(Fault::kRefused, "the logs of {} have other slots than the backup's", site_.name());
     }
     const LogRange logs = RangeAmong(options_.logs, site_.view().log_count());
     const RestorePoint point = co_await Begin(wish);

@@ -274,6 +274,7 @@ void DirectoryState::Empty() {
     }
   }
   emptied.dropped = dropped;
+  emptied.family = family;
   emptied.Recount();
   *this = std::move(emptied);
 }

@@ -140,6 +140,17 @@ void BeginEpoch(const LogContext& context, DirectoryState& state, Position last)
   }
 }
 
+// For a cluster that was given its map. It changes no record that it has, since etcd only routes.
+void AdoptFamily(const LogContext& context, DirectoryState& state) {
+  const LogId log = context.claim.log();
+  for (const auto& [id, child] : context.cluster.view().splits.children()) {
+    if (id != log && child.parent != log) continue;
+    HARBOR_CHECK(context.cluster.settings().level >= FormatLevel::kContinuity);
+    if (!state.family) state.family.emplace();
+    state.family->try_emplace(id, child);
+  }
+}
+
 }  // namespace
 
 Task<Writer> OpenEmptyExtent(LogContext& context) {
@@ -163,6 +174,7 @@ Task<TakenOver> OpenForWrites(LogContext& context, Inheritance found, Writer fir
   state.committed = std::max(segment.last, context.unsure.SureThrough(landed));
   context.SetMark(state.committed);
   BeginEpoch(context, state, segment.last);
+  AdoptFamily(context, state);
   RecordLossOfStream(context, !found.pointer, state);
 
   std::optional<Extent> inherited;
