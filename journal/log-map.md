@@ -1,0 +1,50 @@
+# One map of slots to logs, which can change
+
+**Problem.** A slot's log was `slot * logs / 16384`, and about 190 lines took the number of logs from the settings. [A split](split-handover.md) must change both while a cluster runs.
+It cannot change the settings, since each change of those makes every log revoke its grant and commit. This is the first of a split's three stages. **No command makes a child yet.**
+
+## The map
+
+`core/base/log_map.h` has it. It is a function of two things: how many logs the cluster was created with, and a record for each child, with its parent, its slots and whether it has taken them.
+A cluster with no child stores and sends nothing new, and has the map that it always implied. The view has the records, under `harbor/view/child/`.
+
+| Choice | Instead of | Why |
+| --- | --- | --- |
+| A record for each child | One record with the whole map | Many logs split at once, and each would race for that record. Each change would also send the whole map to every node. |
+| Of the children that have taken a slot, the highest id has it | A record of each log's present slots | A handover would change two records, and a view that had only one would show a slot with two logs, or none. This way any subset of the records is a whole map. |
+| Ids have no holes, and a log may have no slots | The study's holes for ended children | The model needs a child that is ended, or not yet made, to answer and to store its reign, so it has to exist anyway. And promotions, moments, backups and the complete time all store lists by log number, whose formats now stay. It costs an idle log for each split that a promotion interrupts. |
+| The old arithmetic, unless a table of 32 KiB names a child | Always a table | An unsplit cluster pays one predicted branch, and no cache line. Copies of a view share the table. |
+| The view derives the map from its settings | A stored member | Tests and a branch's router fill in a view by hand, and would have had two numbers to keep alike. |
+
+`Settings::logs` remains, as the number at creation. It is still right for the cluster's file and for telling peers apart, and nothing else should read it.
+
+A directory has its log's *family*: its children's records, and its own. `recover` searches the first logs, and then again with the children that they name, until no more turn up. A child's own record outranks its parent's and etcd's.
+For now a log adopts those records from the view when it opens, and never changes one. A new standby and a restored cluster will need that, since they are given a map.
+
+The primary's map for following users, and a backup's source, carry the map once it has a child. A follower is routed by slot, since two sites may be at different steps.
+
+## How it was checked
+
+RESULTS
+
+## What the next stage must do
+
+Paths are under `src/`. The rules are in [the handover](split-handover.md).
+
+| Where | What |
+| --- | --- |
+| `log/format/edit.h`, `directory_state.cc` | An edit that changes `family`, for `split`, `take` and `end`. The parent must store a child's record before the child has a block, or `recover` misses it. Going back before `take` must clear `has_taken`, and `Empty` keeps it today. |
+| `log/takeover/opening_for_writes.cc` | `AdoptFamily` must not take `has_taken` from etcd for a child that was made by a split. After opening, the owner must write its record to etcd if that differs. |
+| `log/takeover/recovered_streams.cc`, `cli/operate/recover.cc` | A new child has an id before it has a directory, and `recover` doubts any log of which nothing is left. `ClusterWithData`, like `Membership::HoldsBlocks`, looks only at the first logs. A child's record that is left in another cluster's etcd is not blanked. |
+| `cluster/members/placement` | Every id is claimed and opened as an empty log. A child must open only from its parent's links, and on another node. Ids need an author: the primary's etcd, in a transaction. Two reigns can still give one id to different slots, so `rejoin` must empty such a child and replace its record. |
+| `log/execute`, `front/resp/session` | Only the view routes, and it may be stale. The log itself must refuse a slot that it lacks or has given, for reads too. Requests that were routed earlier, blocked commands and watches must then get `MOVED`. |
+| `log/landing/lander.cc`, `node/requests/log_requests.cc` | A lander refuses a log that its view lacks as invalid. That must become an error that passes. |
+| `front/resp/commands/scan_commands.cc` | Both scans are right only while the map stands still. If the slot of a `HARBOR.SCAN` cursor's tag moves to a child, the scan skips the logs between them. `SCAN` fixes its logs at the first call, and must add their children. |
+| `front/resp/commands/log_commands.cc`, `cli/load/router.cc`, `cli/chaos` | `HARBOR.LOGS`. `bench`, `chaos` and `migrate` take the log of the last slot for the last log, and assume an even map. `HARBOR.LOG` refuses a log with no slots, though it may have had some. |
+| `front/resp/session/peer_rounds.cc`, `node/requests/peer_catch_up.cc` | A parent's answer to `WAIT` must name its children. |
+| `node/time/completeness.cc`, `cli/operate/promote.cc`, `one_moment.cc`, `past_moment.cc` | They count every id. A child should count only from `give` on. Lists by log number that were stored before a split are shorter than the map. |
+| `cli/operate/rejoin.cc`, `switchover.cc`, `mirror/link/peer_link.cc` | The verbs refuse sites whose maps differ, and `rejoin` must not. Peers compare only their first logs, so a new standby must take its source's map before its seed. |
+| `cli/operate/past_key.cc`, `replay.cc`, `restore.cc` | They use today's map for a past moment, or for an older export. |
+| `cluster/members/records/branch.h`, `node/branches/branch_router.cc` | A branch has a log for each id of today's map. It must store the map of its moment. |
+| `cli/backup` | A backup whose map has changed counts as another history, and a restore needs a cluster that already has its map. |
+| `cluster/members/records/settings.h` | Rename `logs` to `first_logs`, so that the compiler finds new readers. It was left while much other work was open. |
