@@ -25,7 +25,8 @@ The primary's map for following users, and a backup's source, carry the map once
 
 ## How it was checked
 
-RESULTS
+- **Nothing changed without children.** The simulator hashes the trace of a run. Seeds 1 to 60 had the same hash, events and answers before and after.
+- **Everything asks the map.** `tests/simulated/clients/log_map_test.cc` starts clusters with scattered slots, a grandchild, a log of one slot and two logs with none. It covers routing, both scans, following users, a promotion, a reseed, a lost etcd, a backup and random stories. Those children are empty from their start, so no row moves.
 
 ## What the next stage must do
 
