@@ -8,6 +8,7 @@
 #include "mirror/link/bundler.h"
 #include "mirror/link/copy_budget.h"
 #include "mirror/link/first_contacts.h"
+#include "mirror/link/link_room.h"
 #include "mirror/link/link_window.h"
 #include "mirror/sites/abandoned_pause.h"
 #include "mirror/sites/peer_addresses.h"
@@ -100,6 +101,7 @@ class PeerLink {
   ShipRounds& rounds() { return rounds_; }
   Bundler& bundler() { return bundler_; }
   LinkWindow& window() { return window_; }
+  LinkRoom& room() { return room_; }
   CopyBudget& copies() { return copies_; }
   // Waits until `bytes` may be sent. Logs get their turns in the order that they ask.
   Task<> Spend(uint64_t bytes_per_second, size_t bytes);
@@ -135,6 +137,7 @@ class PeerLink {
   Mutex spending_;
   Credit large_batches_{3, 6};
   LinkWindow window_;
+  LinkRoom room_;
   CopyBudget copies_;
   std::map<LogId, EarlyProbe> early_probes_;
   std::map<LogId, KnownLander> landers_;

@@ -323,6 +323,8 @@ Task<> Sink::CommitAndAnswer(Committer::Place place, Committer::Part part, Posit
   HARBOR_CHECK(open_log_.context.writable() && log.stored() >= last);
   RecentCommits::OfThisNode().Note(open_log_.context.claim.log(), 1, log.stored());
   const Duration pace = std::min(kPaceFactor * committer_.commit_time(), kSlowestPace);
+  // A source that ships before it replies cannot keep the pace itself.
+  committer_.SetPace(pace);
   const Duration held = std::min<Duration>(Now() - waiting.held_from, 1min);
   Reply(waiting, BatchReceipt{log.stored(), open_log_.state().history.IdAt(log.stored()),
                               pace.count(), heir_, TimeForReceipt(open_log_),

@@ -14,7 +14,7 @@ namespace {
 
 // The sink takes a batch whole, so one must not make its flushes write much more than this.
 constexpr uint64_t kFullPatchedBytes = 32 * kMiB;
-constexpr size_t kMaxBatchesInFlight = 256;
+constexpr size_t kMaxBatchesInFlight = 512;
 constexpr size_t kSmallBatchBytes = 24 * kKiB;
 // A batch that lands out of its round costs the stream a commit of its own.
 constexpr size_t kSmallLandingBytes = 160 * kKiB;
@@ -117,6 +117,18 @@ Task<Chunk> BatchSender::NextChunk(Position term_end, size_t& raw_bytes) {
   co_return co_await Blocking(std::move(make));
 }
 
+// Small batches take more bytes, so they need a link with room. On a long one, half of the window's
+// places are left for rounds.
+bool BatchSender::ShipsAtOnce() const {
+  return open_log_.state().settings.TakesWrites() && peer_.bytes_per_second == 0 &&
+         link_.room().HasRoom(Now()) && in_flight_->size() < kMaxBatchesInFlight / 2;
+}
+
+Duration BatchSender::CommitTickOfNode() const {
+  const StreamSender* sender = open_log_.context.node->sender;
+  return sender != nullptr ? sender->load()->steady_period : 0s;
+}
+
 Task<> BatchSender::GatherBatch(Instant last_sent) {
   const auto gathered = [this] { return open_log_.entries.BytesAfter(terms_->next - 1); };
   if (gathered() >= FullBatchBytes()) co_return;
@@ -136,7 +148,7 @@ Task<> BatchSender::GatherBatch(Instant last_sent) {
   const size_t enough =
       std::min(in_flight_->lands() ? kSmallLandingBytes : kSmallBatchBytes, FullBatchBytes());
   co_await link_.rounds().Await({.interval = interval,
-                                 .commit_tick = sender ? sender->load()->steady_period : 0s,
+                                 .commit_tick = CommitTickOfNode(),
                                  .grew = open_log_.entries.grew(),
                                  .has_enough = [=] { return gathered() >= enough; }});
 }
@@ -150,12 +162,25 @@ Task<> BatchSender::Send() {
     while (WindowIsFull()) {
       co_await window_changed_.Wait();
     }
+    // Replies wait for a batch that takes all that is left, and never for a backlog.
+    std::optional<Departures::Hold> replies;
+    if (log.BytesAfter(terms_->next - 1) <= FullBatchBytes() && last() == log.last()) {
+      replies.emplace(open_log_.executor.departures(), terms_->next);
+    }
     // Asking again now and then finds a sink that has lost entries while this log is quiet.
     if (terms_->next > last() && !co_await log.grew().WaitFor(5s) && in_flight_->size() == 0)
       co_return;
-    co_await GatherBatch(last_sent);
+    if (ShipsAtOnce()) {
+      link_.rounds().Skip(CommitTickOfNode());
+    } else {
+      replies.reset();
+      co_await GatherBatch(last_sent);
+    }
+    const bool is_large = log.SeemsLargeAt(terms_->next);
+    // Its turn waits for the peer, and a read for other nodes.
+    if (is_large || !log.HasInMemory(terms_->next)) replies.reset();
     Credit::Loan large_turn;
-    if (log.SeemsLargeAt(terms_->next)) large_turn = co_await link_.AwaitLargeTurn();
+    if (is_large) large_turn = co_await link_.AwaitLargeTurn();
     if (terms_->next > last()) continue;
 
     Batch batch{terms_->route, history.IdAt(terms_->next - 1), *history.At(terms_->next),
@@ -216,6 +241,7 @@ Task<> BatchSender::CollectReceipts() {
                           .whole_trip = round_trip,
                           .lag = lag,
                           .appended_bytes = appended - std::exchange(appended_bytes_, appended)});
+    link_.room().NoteReceipt(sent.at, sent.on_link, Now());
     pace_ = std::clamp<Duration>(Duration(receipt.pace_us), {}, 100ms);
     landed_ |= !sent.receipt;
     receipt_at_ = Now();

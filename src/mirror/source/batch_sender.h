@@ -46,6 +46,8 @@ class BatchSender {
 
  private:
   Task<> Send();
+  bool ShipsAtOnce() const;
+  Duration CommitTickOfNode() const;
   Task<> GatherBatch(Instant last_sent);
   bool WindowIsFull() const;
   size_t FullBatchBytes() const;
