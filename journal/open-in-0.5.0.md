@@ -9,7 +9,7 @@ A study listed 29 of them. This is their state on the day that their fixes lande
 | A wait succeeds before its write, or after a promotion dropped it. | Fixed for a wait that [names its write](waits-name-their-write.md). | A limit for a bare wait. |
 | A transaction runs where its `WATCH` is not in force. | A limit. | **Open**\* where the cluster had the watch and lost it. |
 | `settle-outage` expires keys early. | Fixed: [it is gone](nobody-settles-an-outage.md). | |
-| A standby is read short while its source knows better. | [Fixed](doubts.md#arrears). | It gives errors instead. **Open** once that source dies: [`promote` does not always warn](bugs/standby-that-was-told-of-a-loss-is-promoted.md). |
+| A standby is read short while its source knows better. | [Fixed](doubts.md#arrears). | It gives errors instead, [also once that source has died](bugs/standby-that-was-told-of-a-loss-is-promoted.md). |
 | Emptied nodes found a cluster beside absent data. | [Fixed](bugs/recover-chooses-between-two-clusters.md). | |
 | A site that is put back serves its past. | A limit with nothing in reach. [Twin owners](bugs/former-owner-moves-its-twins-pointer.md) and [a slow link](bugs/slow-link-delays-a-late-witness.md) are fixed. | **Open** where a round trip of 2 s lets no connection be made\*, after `recover --force`\*, and beside a later receiver\*. |
 | `SCAN` misses keys after a log moves. | [Fixed](scans-repeat.md). | **Open** if nodes exchange addresses. A slot map over an hour old is outside the promise. |
@@ -41,7 +41,6 @@ Testers found new bugs in several of the larger fixes within the hour, so more r
 
 | What | State |
 | --- | --- |
-| A standby that lost confirmed entries is promoted without `--force`, if its source's probe beat its question. | It has a test, and needs a new field in `Recalled`. `status` can also say that a site would serve at once where `promote` refuses. |
 | A primary that is put back whole to a time without a pact serves after a fenced promotion.\* | The guarantee now excludes this. That is a limit only if the snapshot records no witness. Otherwise such a site could wait for the witness or its heir at a cold start, which was not tried. |
 | `witness remove --force` leaves the old pact grantable, and a `promote` that is killed in its wait leaves no site serving.\* | [The fence's testing](testing-the-fence-0.5.0.md) has both. |
 | An export that 0.4.1 wrote during an unmeasured outage can replay a deadline early.\* | [Found by a tester](testing-time-and-scans-0.5.0.md). |
@@ -58,7 +57,7 @@ Testers found new bugs in several of the larger fixes within the hour, so more r
 - These changes have no model: the trimmer's skipped checkpoint, a stopping lander's last commit, the claimant's key, and the floor's rules for promotions and reigns.
 - Only the directed stories of the witness have one. The random seeds have none.
 - Hedging shares its timer, but still has two waiting loops.
-- `Cluster::unstored_word` and one check of level 3 in `open_log.cc` are dead code.
+- `Cluster::unstored_word` is dead code.
 - The hangs of small `3x` sites, full disks, streams below full width, old peers and reseeds were not started.
 - The invented words are not renamed, `log_host.cc` is not split, rollbacks have no one interface, and the Redis client is still in the benchmark's folder.
 

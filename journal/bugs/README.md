@@ -7,7 +7,6 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 [What is open in 0.5.0](../open-in-0.5.0.md) also has the parts that fixes left.
 
 - [A slow link delayed the witness of a primary that was put back (open from a round trip of 2 s)](slow-link-delays-a-late-witness.md)
-- [A standby that was told of its loss was promoted with no warning (partly open)](standby-that-was-told-of-a-loss-is-promoted.md)
 - [A 3x site of four nodes serves nothing after a power cut if one stays off (open)](four-nodes-wait-after-a-power-cut.md)
 - [On a site with too few cores, excess writes wait in their clients (open)](excess-writes-wait-in-their-clients.md)
 - [One write of very many keys that are not cached stops its log (partly open)](write-of-many-cold-keys-stops-a-log.md)
@@ -254,6 +253,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 
 ## 14. Knowing nothing was taken for knowing of nothing
 
+- [A standby that was told of its loss was promoted with no warning](standby-that-was-told-of-a-loss-is-promoted.md)
 - [Emptied nodes founded a cluster beside the data](empty-nodes-found-a-cluster-beside-the-data.md)
 - [A forced `recover` forgot a loss that was known](forced-recover-forgets-a-known-loss.md)
 - [A log served its old state while its true holders were off](old-state-is-served-while-its-holders-are-off.md)

@@ -468,9 +468,10 @@ Report BuildReport(const Survey& survey) {
     report.peers[peer.name] = ReportPeer(survey, report, peer);
   }
   if (report.role == Role::kStandby) report.source = ReportSource(survey, report);
-  if (report.source && settings.awaited && settings.awaited->primary != settings.name) {
-    const AwaitedPeers::Entry* own = settings.awaited->Find(settings.name, settings.id);
-    report.source->is_set_aside = own == nullptr || !own->since;
+  for (const Holding& claim : claims) {
+    if (!report.source || !claim.open() || !claim.log->may_lack) continue;
+    report.source->may_lack = *claim.log->may_lack;
+    break;
   }
 
   report.witness = ReportWitness(survey);

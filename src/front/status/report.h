@@ -108,7 +108,7 @@ struct SourceReport {
   std::optional<int64_t> backlog_ms;
   std::optional<double> bytes_per_second;
   Filter filter;
-  bool is_set_aside = false;  // It has stored a primary's word by which it is not awaited.
+  std::optional<std::string> may_lack;  // Why it may lack confirmed writes.
 };
 
 struct StripeReport {

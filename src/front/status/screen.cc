@@ -101,7 +101,10 @@ std::string PromotionText(const Report& report) {
   if (any_log([](const LogReport& log) { return log.writable == false; })) {
     return "not possible until enough nodes are up";
   }
-  if (source.is_set_aside) return "needs --force, since the primary does not wait for this copy";
+  if (source.may_lack) return fmt::format("needs --force, since {}", *source.may_lack);
+  if (report.witness && report.witness->reason) {
+    return fmt::format("needs --unfenced, since {}", *report.witness->reason);
+  }
   if (!source.backlog_ms || any_log([](const LogReport& log) { return log.problem.has_value(); }) ||
       !std::ranges::all_of(report.streams, &LogReport::open)) {
     return "would wait for the logs that are not served, or cannot commit";

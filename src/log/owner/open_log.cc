@@ -1,6 +1,7 @@
 #include "log/owner/open_log.h"
 
 #include "cluster/members/records/pact_rules.h"
+#include "log/format/step_back.h"
 #include "log/owner/waking.h"
 #include "log/takeover/new_term.h"
 
@@ -242,7 +243,7 @@ OpenLog::OpenLog(LogContext& own_context, TakenOver taken, EngineFactory& engine
   add_landed = [this](Pointer::Ends& ends) {
     if (!state().grant.is_own()) return;
     ends.grant_is_spent = entries.stored() == entries.last();
-    if (ends.grant_is_spent || state().settings.level < FormatLevel::kSafeguards) return;
+    if (ends.grant_is_spent) return;
     if (auto landed = entries.Unstored(kMostLandedBytesInEtcd)) ends.landed = std::move(*landed);
   };
 }
@@ -292,7 +293,16 @@ Position OpenLog::MayHaveConfirmed(std::string_view peer) const {
 }
 
 bool OpenLog::IsInArrears() const {
-  return state().settings.TakesEntries() && arrears.PutOffReads(entries.last());
+  if (!state().settings.TakesEntries()) return false;
+  return arrears.PutOffReads(entries.last()) || (arrears.lack() && Lacks(*arrears.lack()));
+}
+
+bool OpenLog::Lacks(const KnownLack& told) const {
+  const Position last = entries.last();
+  if (last >= told.confirmed || !state().settings.TakesEntries() || !whole()) return false;
+  const Term* term = state().history.At(last);
+  const bool is_accepted = state().accepted_end && last <= *state().accepted_end;
+  return term != nullptr && !is_accepted && told.AppliesTo(ReignOf(*term), last);
 }
 
 const PeerEvidence* OpenLog::EvidenceOf(std::string_view peer) const {

@@ -39,6 +39,9 @@ class OpenLog : public LogStore {
   Position MayHaveConfirmed(std::string_view peer) const;
   // Whether it is a standby that puts reads off for its `arrears`.
   bool IsInArrears() const;
+  // Whether it is a standby that is short of what it was `told`, by a loss that nobody has
+  // accepted.
+  bool Lacks(const KnownLack& told) const;
   // Null unless the directory has some of the cluster that has this name now.
   const PeerEvidence* EvidenceOf(std::string_view peer) const;
   // As it last told this owner or an earlier one. Null if that is not known.

@@ -23,6 +23,7 @@ constexpr int kPaceFactor = 3;
 constexpr Duration kSlowestPace = 15ms;
 // Less than a source waits for the answer.
 constexpr Duration kLongestProbeWait = 1s;
+constexpr Duration kLongestWaitForEtcd = 300ms;
 constexpr Duration kLongestWaitForRows = 1s;
 constexpr Duration kRestWithoutRows = 10s;
 // No client waits for a receipt of a log that lags so much.
@@ -66,12 +67,15 @@ Task<SinkState> Sink::Describe(Probe probe) {
     }
     if (!probe.to_join.empty()) co_await JoinReign(open_log_, probe.to_join, probe.news);
     co_await SettleEnd();
+    if (probe.confirmed) lacks_.Note(*probe.confirmed);
+    const bool is_lack_stored = co_await lacks_.AwaitStored(Now() + kLongestWaitForEtcd);
     // Last, so that no answer shows the reign as followed without it.
     if (NeedsGoal(open_log_, probe.catch_up, WantsGoal())) {
       co_await open_log_.directory->Commit({.catch_up = probe.catch_up}).Get();
       has_taken_goal_ = true;
     }
     damage = open_log_.landed.WhyUnsound();
+    if (!is_lack_stored) damage = "it has lost entries, and waits for its etcd to record that";
   }
   const Position last = open_log_.entries.stored();
   const DirectoryState& state = open_log_.state();

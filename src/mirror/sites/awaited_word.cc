@@ -89,7 +89,7 @@ Task<> KeepAskingSilentSource(OpenLog& open_log) {
     co_await Sleep(kRetryInterval);
     const Settings& own = cluster.settings();
     if (!own.TakesEntries() || (own.awaited && open_log.entries.last() != seen)) continue;
-    auto theirs = co_await Try(SwapWith(cluster, open_log.state().origin.addresses));
+    auto theirs = co_await Try(Spread(cluster, {.others = {open_log.state().origin.addresses}}));
     if (theirs.ok()) std::ignore = co_await Try(Hear(cluster, std::move(*theirs)));
   }
 }

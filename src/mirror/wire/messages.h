@@ -5,6 +5,7 @@
 #include "log/commit/rounds.h"
 #include "log/format/chunk.h"
 #include "log/format/directory_state.h"
+#include "log/format/known_lack.h"
 #include "mirror/wire/clock_comparison.h"
 #include "mirror/wire/row_tally.h"
 
@@ -125,10 +126,11 @@ struct Probe {
   bool awaits_room = false;     // What the source last sent was refused with kNoSpace.
   Added<CatchUpGoal> catch_up;  // From a primary that awaits the sink.
   Added<SourceTime> time;       // As in a batch, since none may follow.
+  Added<KnownLack> confirmed;   // The source's watermark, which the answer may lower.
 
   void CheckSender(const Signer& caller) const { caller.RequireSpeaksFor(source_name); }
   HARBOR_FIELDS(route, last, last_term, source_name, source_addresses, to_join, news, awaits_room,
-                catch_up, time);
+                catch_up, time, confirmed);
 };
 
 // Tells a peer that is new, or holds other data, that the sender has the history of an earlier

@@ -16,6 +16,8 @@
 #include "log/owner/filling.h"
 #include "log/owner/lending.h"
 #include "mirror/loss/loss_notice.h"
+#include "mirror/loss/may_lack.h"
+#include "mirror/sites/following.h"
 #include "node/host/busy_watch.h"
 
 namespace harbor {
@@ -97,6 +99,16 @@ Task<> OutlastWrites(const Executor& executor) {
   }
 }
 
+Added<std::string> WhyForceIsNeeded(const OpenLog& open_log) {
+  if (!open_log.whole()) return {};
+  const Settings& own = open_log.context.cluster.settings();
+  const std::string why = WhyMayLack(
+      own, own.awaited,
+      {open_log.id(), open_log.state().history, open_log.entries.last(), ReignOf(open_log),
+       GoalToMeet(open_log), open_log.arrears.lack().value_or(KnownLack{})});
+  return why.empty() ? Added<std::string>{} : Added<std::string>{why};
+}
+
 LogStatus StatusOf(LogHost::Hosted& open) {
   const OpenLog& open_log = open.open_log;
   const DirectoryState& state = open_log.state();
@@ -137,6 +149,7 @@ LogStatus StatusOf(LogHost::Hosted& open) {
   status.stalled_ms = open.stalls.stalled_for() / 1ms;
   if (state.settings.TakesEntries() && end.position > 0) {
     status.staleness_ms = open_log.executor.clock().StalenessMs();
+    status.may_lack = WhyForceIsNeeded(open_log);
   }
   return status;
 }

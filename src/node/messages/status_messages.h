@@ -46,6 +46,7 @@ struct LogStatus {
   PastUsage past;
   Added<std::vector<Bytes>> prefixes;  // Of the keys that a filtered copy holds.
   Added<bool> keeps_keys;              // What it has lost can be built again.
+  Added<std::string> may_lack;         // Why a standby's log needs `promote --force`.
 
   bool MayHaveLostKeys() const { return has_lost && !keeps_keys.value_or(false); }
   // Without history and pins. Repair counts the whole only now and then.
@@ -53,7 +54,8 @@ struct LogStatus {
   HARBOR_FIELDS(id, epoch, open, writable, problem, role, settings_version, era, first, last,
                 applied, last_time_ms, seeding, source, staleness_ms, log_bytes, peers, health,
                 bytes_received, awaited, stalled_ms, has_lost, last_steady_ms, unreadable, remedy,
-                last_break, open_gaps, ruler, ruler_since, backlog_ms, past, prefixes, keeps_keys);
+                last_break, open_gaps, ruler, ruler_since, backlog_ms, past, prefixes, keeps_keys,
+                may_lack);
 };
 
 // Of a cluster that has a witness.
