@@ -12,3 +12,89 @@ One machine cannot answer them: its nodes share one clock and one disk, loopback
 4. What is the promoted site doing when its write p99 is 19 s?
 
 The cluster is as in [the last full run](fleet-runs.md#the-full-size): 100 machines of 4 cores, 100 of 3, and 16 of 4 for clients. The run is shorter, and has no reads, so that it compares.
+
+## The first table: bfdb40d8, before any change to shipping
+
+One run of 170 s, by `testkit/fleet`: 400 + 200 nodes, 2 million mixed requests a second, 40 ms and 2 Gbit/s, a tenth of the hosts at half speed, and seven faults.
+**These machines were far noisier than the last run's.** The median host had 9% of its CPU stolen, a tenth had over 26%, and the worst 59%. 0.4.1 was not run on them, so nothing here says that this build is slower than that one.
+
+### Beside the limit
+
+| ms | Typical (p50) | Slowest 1% | The limit | How the limit is counted |
+| --- | ---: | ---: | ---: | --- |
+| **The worst log's exposure** | **209** | **2,937** | 25 | Half of the link's round trip, 20. One round trip inside DR, 2. One sync on a calm host, 3 at p90. |
+| One write's exposure | 52 | 254 | 25 | The same. |
+| The worst log's lag, by its owner | 455 | 3,117 | 46 | That, and the way back to a client. |
+| A write | 93 | 1,442 | 7 | A round trip to the owner, one to its holders, and a sync. |
+| A write on the promoted site | about 2,500 | 25,952 | 7 | The same. |
+| Server CPU a request, µs | 87 | | 14 | The sum of each stage's floor, which a study guessed. |
+
+So the typical moment is eight times the limit, and the aim of twice it is 50 ms. The offered load was acknowledged until the disaster, and no answer was wrong.
+The disaster left 3,119 acknowledged writes exposed. DR passed the read-back of 377 million writes, in 30 of 32 records; I stopped the other two to give the machines back, and did not read the fill back.
+
+### Each phase
+
+The job has no end, so its phases are the stages of a write. A node's figure is its mean over the run.
+
+| Stage, ms | p50 | p99 | Half of the nodes | 90% | The last | Why the last was last |
+| --- | ---: | ---: | ---: | ---: | ---: | --- |
+| Cold rows are read | 0.8 | 82 | 7 | 20 | 107 | 37% of its CPU was stolen. |
+| A commit through a lander | 35 | 184 | 47 | 65 | 121 | It ran at half speed. |
+| A stripe's commit on the primary | 23 | 99 | 28 | 41 | 100 | 37% stolen |
+| One holder's sync there | 3 | 68 | 6 | 16 | 34 | 26% stolen, and 16% idle |
+| From a batch's first entry until it leaves, its commit included | 35 | 188 | 45 | 66 | 228 | 37% stolen |
+| The trip to a lander on DR, and back | 86 | 426 | 95 | 120 | 164 | 23% stolen, and 15% idle |
+| The trip to the log's owner on DR: one batch in 800 | 150 | 1,590 | 153 | 268 | 1,486 | It waited for that owner, with 46% stolen. |
+| A stripe's commit on DR | 20 | 164 | 42 | 69 | 243 | 28% stolen |
+| One holder's sync there | 2 | 58 | 3 | 13 | 50 | 46% stolen |
+
+| The run's own phases, s, by the 16 clients | Half | 90% | The last |
+| --- | ---: | ---: | ---: |
+| Start, until DR is current | 14 | 17 | 17 |
+| Opening 400 million accounts | 78 | 89 | 119 |
+| 400 million writes, 1,000 in flight for each log | 83 | 98 | 110 |
+| Reading back | 142 | over 150 | over 150 |
+
+### What the machines did
+
+| % of the cores' time: the median host; 90% | Primary | DR | DR, promoted |
+| --- | ---: | ---: | ---: |
+| Computing, in programs | 24; 29 | 14; 19 | 30; 35 |
+| In the kernel, which is mostly sending | 33; 37 | 29; 37 | 41; 44 |
+| Of those two, Harbor and etcd | 31; 37 | 19; 25 | 38; 44 |
+| Waiting for the hypervisor | 9; 26 | 9; 28 | 8; 22 |
+| Idle, with the disk busy | 3; 4 | 4; 6 | 1; 2 |
+| Idle, waiting for others | 27; 45 | 39; 54 | 18; 39 |
+| Mbit/s sent | 221; 253 | 132; 235 | 149; 188 |
+| Stalls of 20 ms or more, a minute | 2; 43 | 1; 42 | 4; 32 |
+
+In one primary host's profile, the network's tunnel and its kernel workers took about 19% of the cores, and Harbor's own time in the kernel 16%. No function of Harbor's took over 1.4%.
+
+### Why the worst moments were worst
+
+Each tick of 10 ms goes to the first cause that fits. The figure in brackets is how often it fits 15 s later, by chance.
+
+| % of the ticks | The worse half | The worst 10% | The worst 1% |
+| --- | ---: | ---: | ---: |
+| A scheduled fault, or a return | 14 (14) | 35 (19) | 15 (62) |
+| The log had just moved | 3 (0) | 7 (0) | 0 |
+| A core of its owner's host stalled | 1 (0) | 0 | 0 |
+| A trip to its owner on DR took as long | 15 (1) | 28 (0) | 85 (0) |
+| A trip to a lander on DR took as long | 60 (50) | 27 (10) | 0 |
+| None of these | 6 (35) | 4 (71) | 0 (38) |
+
+### The answers
+
+1. **Exposure was 209 ms in the median and 2.9 s at p99,** where the model gave 278 for the p99. All of the worst 1% is one log, for two seconds of a stretch of seven.
+2. **No: the owners' stalls explain almost nothing here.** The model has rare, long stalls. These hosts lose a little at every wake-up instead, so each is slow or calm for minutes. The tail is on DR.
+   - **One batch in 800 goes to the log's owner on DR, and those make most of the worst ticks.** A log that has moved needs that owner before it can use landers, and no other node can stand in. The worst one had moved on the primary, and its owner on DR had 46% stolen.
+   - **The 25 landers were placed without regard to noise.** A commit took 12 to 16 ms on those with up to 4% stolen, with a p99 of 40 to 80. On those with 14 to 26% it mostly took 26 to 41, with a p99 of 100 to 300.
+   - **Landers commit back to back, one stripe at a time.** Commits a second, times their length, came to 1.0 on nearly every one. So a batch first waits for the commit before its own.
+3. **They mostly wait.** Harbor used a third of the primary's cores and a fifth of DR's. A log has one batch under way, so it committed only 25 a second, and a write waited for two of those.
+   The primary still sent 680 bytes of blocks for each write of 63, and the probes' proofs of ownership were its most frequent call, at 75,000 a second.
+4. **The promoted site is short of CPU, and unevenly.** Harbor took 38% of the median host, and the kernel and tunnel another third. A cold read took 37 ms and a commit 97. Before the promotion, 11 hosts had no log and 46 had five or six.
+
+**What that chooses.** It is the tail and the waiting, so: take DR's owner off the path, send to the quicker of two landers or to both, put landers on calm hosts, and then let a stream and a log have two commits under way.
+Shipping before the reply is still needed, for the 3,119 writes and for real failures of an owner, but it will not move this table much.
+
+**My mistakes.** The machines cost 208 core-hours. The fill took 200 s and I had allowed the hosts 120 to meet, which wasted about 25. The profiles of the promoted site never started. The first guess at the causes looked only for long stalls, and explained none of the ticks.

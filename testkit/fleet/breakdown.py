@@ -1,14 +1,12 @@
 """Where a run's time went: by stage, by what the hosts were doing, and in its worst moments."""
 
-import bisect
 import statistics
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 
-from ..launcher.cluster import Json
 from ..launcher.stages import quantile
+from .causes import Causes
 from .outputs import Outputs, percentile
-from .watch import STAGE_SECONDS
 
 STAGES = {"primary": ("loop_delay", "row_fetch", "stream_trip", "commit", "disk_sync", "clock_wait",
                       "ship_wait", "lander_trip", "sink_trip"),
@@ -16,14 +14,8 @@ STAGES = {"primary": ("loop_delay", "row_fetch", "stream_trip", "commit", "disk_
 CPU_STATES = {"user": "Computing, in programs", "system": "In the kernel, with sending",
               "stolen": "Stolen by the hypervisor", "iowait": "Idle, with the disk busy",
               "unused": "Idle"}
-# A fault explains a tick whose oldest write was acknowledged up to this long after it.
-AFTERMATH_SECONDS = 1
-# Hosts agree on the start to within this.
-CLOCK_SLACK_SECONDS = 0.03
-# A stall explains a tick if it fills so much of what the tick has above the median.
-EXPLAINED_SHARE = 0.5
 # The same test at another time shows how often a cause fits by chance.
-CONTROL_SHIFT_SECONDS = 2.5
+CONTROL_SHIFT_SECONDS = 15
 
 Lines = Iterator[str]
 
@@ -109,64 +101,23 @@ class Breakdown:
 
     def tail(self) -> Lines:
         """Each tick goes to the first cause that fits it."""
-        outputs, causes = self.outputs, Causes(self)
+        outputs, causes = self.outputs, Causes(self.outputs)
         series = outputs.run["series"]
         ticks = [(series["worst_exposure_ms"][tick], tick / outputs.ticks_per_second,
                   series["most_exposed_log"][tick])
                  for span in outputs.spans for tick in outputs.ticks(*span)]
         usual = statistics.median(ms for ms, _, _ in ticks)
         head, columns = ["What happened then, % of the ticks (and by chance)"], []
-        for percent in (90, 99):
+        for percent in (50, 90, 99):
             least = percentile([ms for ms, _, _ in ticks], percent)
             worst = [tick for tick in ticks if tick[0] >= least]
             head.append(f"Exposure from {least:,.0f} ms, the worst {100 - percent}%")
             columns.append((len(worst), [
-                Counter(causes.of(second + shift, ms, ms - usual, log) for ms, second, log in worst)
+                Counter(causes.of((second + shift) % outputs.plan["seconds"], ms, ms - usual, log)
+                        for ms, second, log in worst)
                 for shift in (0, CONTROL_SHIFT_SECONDS)]))
         labels = sorted({label for _, (found, _) in columns for label in found},
                         key=lambda label: -columns[-1][1][0][label])
         return table(head, [[label, *(f"{100 * found[label] / count:.0f} "
                                       f"({100 * chance[label] / count:.0f})"
                                       for count, (found, chance) in columns)] for label in labels])
-
-
-class Causes:
-    """Lays a moment beside the faults, and the stalls of the hosts that a log's writes passed."""
-
-    def __init__(self, breakdown: Breakdown) -> None:
-        outputs = breakdown.outputs
-        self.events = outputs.events()
-        self.slow = set(outputs.plan["slow"])
-        self.stalls: dict[str, list[tuple[float, float]]] = defaultdict(list)  # End and length.
-        for note in outputs.notes(f"{outputs.load}-stalls"):
-            self.stalls[note["host"]].append((outputs.second_of(note), note["ms"] / 1000))
-        # By site, stretch of time, and log. Every landing stream counts as log -1.
-        self.hosts: dict[tuple[str, int, int], set[str]] = defaultdict(set)
-        for note in breakdown.stage_notes:
-            self.place(note, round(outputs.second_of(note) / STAGE_SECONDS), outputs.plan["logs"])
-
-    def place(self, note: Json, stretch: int, logs: int) -> None:
-        for log in note["logs"]:
-            self.hosts[note["site"], stretch, log if log < logs else -1].add(note["host"])
-
-    def longest_stall(self, host: str, first: float, last: float) -> float:
-        """Its part between those seconds."""
-        stalls = self.stalls[host]
-        near = stalls[bisect.bisect(stalls, (first,)):bisect.bisect(stalls, (last + 2,))]
-        return max((min(end, last) - max(end - length, first) for end, length in near), default=0)
-
-    def of(self, second: float, ms: float, excess_ms: float, log: int) -> str:
-        for at, label in self.events:
-            if at - CLOCK_SLACK_SECONDS <= second < at + AFTERMATH_SECONDS + ms / 1000:
-                return label
-        first, last = second - ms / 1000 - CLOCK_SLACK_SECONDS, second + CLOCK_SLACK_SECONDS
-        stretch = round(second / STAGE_SECONDS)
-        for label, site, which in (("its owner on the primary", "primary", log),
-                                   ("a lander on DR", "dr", -1), ("its owner on DR", "dr", log),
-                                   ("a lander on the primary", "primary", -1)):
-            if any(self.longest_stall(host, first, last) * 1000 >= EXPLAINED_SHARE * excess_ms
-                   for host in self.hosts[site, stretch, which]):
-                return f"A core stalled on the host of {label}"
-        if self.hosts["primary", stretch, log] & self.slow:
-            return "Its owner on the primary was on a slowed host"
-        return "None of these"

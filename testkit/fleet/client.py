@@ -72,7 +72,7 @@ class Client:
         plan, load = self.host.plan, f"run{self.number}"
         self.host.note(f"{load}-plan", seconds=plan.seconds, calm=plan.calm, rate=plan.rate,
                        slow=[host for site in SITES for host in plan.slow_hosts(site)],
-                       faults=len(plan.faults()), logs=plan.logs)
+                       faults=len(plan.faults()))
         # The primary is to die with writes in flight.
         ending = [plan.seconds + 1, "--drain-seconds", 1] if disaster else [plan.seconds]
         exposure = ["--exposure", plan.file("dr"), "--exposure-password-file",

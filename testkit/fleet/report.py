@@ -98,8 +98,11 @@ class Report(Outputs):
         for lag, end in sorted(windows, reverse=True)[:3]:
             yield (f"{lag:,.0f} ms in seconds {end - STAGE_SECONDS} to {end}: "
                    + describe_worst(stages[end], "max"))
+        failed = defaultdict(list)
         for failure in self.notes("failures"):
-            yield f"{failure['host']} failed in {failure['phase']}: {failure['error']}"
+            failed[failure["phase"], failure["error"]].append(failure["host"])
+        for (phase, error), hosts in failed.items():
+            yield f"{hosts[0]} and {len(hosts) - 1} more failed in {phase}: {error}"
 
     def breakdown(self) -> Iterator[str]:
         loaded = Breakdown(self, self.load)

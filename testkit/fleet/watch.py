@@ -95,8 +95,7 @@ class Watch:
                 earlier_pids, earlier = self.scraped[node]
                 times[node] = times_between(earlier if pids == earlier_pids else "", text)
             self.scraped[node] = pids, text
-        self.host.note(f"{self.load}-stages", site=self.host.site, times=times,
-                       logs=sorted(served(texts)))
+        self.host.note(f"{self.load}-stages", site=self.host.site, times=times)
         self.host.note(f"{self.load}-counters", counters=counters(texts))
 
 
