@@ -24,6 +24,8 @@
 #include "node/joining/membership.h"
 #include "node/joining/recovery_deputy.h"
 #include "node/joining/roster.h"
+#include "node/load/load_keeper.h"
+#include "node/load/load_reading.h"
 #include "node/requests/log_requests.h"
 #include "node/requests/primary_search.h"
 #include "node/time/clock_keeper.h"
@@ -113,6 +115,11 @@ class RunningCore final : public Core {
     ServeLogRequests(server_, cluster_, *host_);
     primary_search_.emplace(cluster_, server_, [this] { return Source(); });
     fencing_.emplace(cluster_, server_);
+    if (surroundings_.measure_power) {
+      server_.Handle<GetLoad>(
+          [this](GetLoad) { return Ready(ReadLoad(surroundings_, options_.self, *host_)); });
+      load_keeper_.emplace(cluster_, server_);
+    }
     scope_.Spawn(RunUntilDismissed());
   }
 
@@ -232,6 +239,7 @@ class RunningCore final : public Core {
   std::optional<LogHost> host_;
   std::optional<PrimarySearch> primary_search_;
   std::optional<Fencing> fencing_;
+  std::optional<LoadKeeper> load_keeper_;
   RecoveryDeputy deputy_{cluster_, server_, surroundings_.recover};
   Future<> dismissed_;
   Scope scope_;

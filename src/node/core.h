@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/members/records/slot_map.h"
+#include "core/base/cpu_power.h"
 #include "log/owner/served_log.h"
 #include "node/messages/core_options.h"
 #include "node/messages/identity_messages.h"
@@ -30,6 +31,8 @@ struct Surroundings {
   std::function<Task<>(std::vector<Member>)> recover;
   // Whether NTP has set the machine's wall clock.
   std::function<bool()> is_clock_synchronized = [] { return false; };
+  // Without it, logs are placed by count.
+  std::function<CpuPower()> measure_power;
 };
 
 // A whole node but for its client and HTTP ports. Destroying it is a crash.

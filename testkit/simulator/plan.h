@@ -39,8 +39,9 @@ struct Plan {
   MemoryEngineOptions engine;
   double cold_share = 0;  // Of lookups, those that miss the caches.
   Duration longest_cold_read{};
-  int cpu_percent = 0;  // Of a core, which each node seems to use.
-  bool drills = false;  // Whether branches are made and dropped beside the story.
+  int cpu_percent = 0;          // Of a core, which each node seems to use.
+  bool places_by_load = false;  // Each machine then seems to have one core.
+  bool drills = false;          // Whether branches are made and dropped beside the story.
   FormatLevel ceiling = FormatLevel::kNewest;  // Of the nodes at first, and so the sites' level.
 
   LogMap log_map() const { return {logs, splits}; }

@@ -12,6 +12,7 @@
 #include "cli/verbs/filtered_trust.h"
 #include "cli/verbs/other_cluster.h"
 #include "front/config/tls_folder.h"
+#include "front/status/cores_report.h"
 #include "front/status/words.h"
 
 namespace harbor {
@@ -70,6 +71,7 @@ class PromoteVerb : public Verb {
       progress.Show("waiting for every log");
       promotion = admin.Run(Promote(admin.site(), {dry_run_, out, force_, unfenced_}));
     }
+    if (dry_run_) cores_ = ReportCores(admin.site().view());
     // An interrupted run may have exported and dropped them.
     if (file) promotion.exported = file->size();
     json_ ? PrintJson(promotion) : Print(config.name(), promotion);
@@ -128,6 +130,7 @@ class PromoteVerb : public Verb {
                                   {"filtered", !promotion.filter.prefixes.empty()},
                                   {"exported", promotion.exported}};
     report["fenced"] = promotion.fence.is_fenced();
+    if (cores_) report["has_cores"] = cores_->HasCores();
     if (rival_) report["deposes"] = rival_->name;
     for (size_t id = 0; id < promotion.logs.size(); ++id) {
       const Promotion::Log& log = promotion.logs[id];
@@ -201,6 +204,7 @@ class PromoteVerb : public Verb {
     }
     PrintFence(promotion.fence);
     if (dry_run_) {
+      if (cores_) fmt::print("This cluster's cores are {}.\n", CoresText(*cores_));
       fmt::print("Nothing was changed.\n");
       return;
     }
@@ -216,6 +220,7 @@ class PromoteVerb : public Verb {
   std::string path_;
   std::string export_path_;
   bool json_ = false;
+  std::optional<Forecast> cores_;  // Of a dry run.
   bool dry_run_ = false;
   bool consistent_ = false;
   bool yes_ = false;

@@ -13,6 +13,7 @@
 #include "core/system/cpu_time.h"
 #include "core/system/ntp.h"
 #include "core/system/posix_disk.h"
+#include "core/system/power_meter.h"
 #include "core/system/tls_network.h"
 #include "front/config/tls_folder.h"
 #include "front/resp/fellow_ports.h"
@@ -126,8 +127,8 @@ class NodeProcess {
     core_ = co_await Core::Start(
         {network_, disk_, etcd_, engines_, ProcessCpuTime, backlog, MeasureCpuSpeed,
          TakeMeanCoreWait, TimeQueued, [] { return CpuQuota(); },
-         std::bind_front(&NodeProcess::RunAsCommand, this, std::move(recover)),
-         IsClockSynchronized},
+         std::bind_front(&NodeProcess::RunAsCommand, this, std::move(recover)), IsClockSynchronized,
+         PowerMeter()},
         OptionsFor(config_, node_, limits_, cache_));
     scope_.Spawn(VouchForBusyLoop(core_->cluster(), MemberTlsFiles(config_, node_.name)));
     scope_.Spawn(KeepAuditTrail(core_->cluster(), disk_));

@@ -6,6 +6,7 @@
 #include "cluster/members/placement/power_cuts.h"
 #include "cluster/members/site/founders.h"
 #include "front/status/clock_advice.h"
+#include "front/status/cores_report.h"
 #include "front/status/etcd_advice.h"
 #include "front/status/fence_report.h"
 #include "front/status/link_advice.h"
@@ -540,6 +541,7 @@ std::vector<Advice> Advise(const Report& report) {
   AdviseOnBranches(report, advice);
   AdviseOnSlowDisks(report, advice);
   AdviseOnSlowNodes(report, advice);
+  advice.splice(advice.end(), AdviseOnCores(report));
   advice.splice(advice.end(), AdviseOnClocks(report));
   AdviseOnCertificates(report, advice);
   if (report.source) AdviseOnSource(report, advice);

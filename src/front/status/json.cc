@@ -11,6 +11,7 @@ using Json = nlohmann::ordered_json;
 
 Json ToJson(const BackupReport& backup);
 Json ToJson(const DetourStatus& detour);
+Json ToJson(const Forecast& cores);
 Json ToJson(const WitnessReading& witness);
 Json ToJson(const NodeReport& node);
 Json ToJson(const LogPeerReport& peer);
@@ -160,6 +161,13 @@ Json ToJson(const HistoryReport& history) {
           FIELD(history, giving_way)};
 }
 
+Json ToJson(const Forecast& cores) {
+  return {{"enough", cores.HasCores()},
+          {"needed", cores.needed_cores()},
+          {"usable", cores.usable_cores()},
+          FIELD(cores, busiest_percent)};
+}
+
 Json ToJson(const StorageReport& storage) {
   return {FIELD(storage, data_bytes),    FIELD(storage, log_bytes),
           FIELD(storage, disk_bytes),    FIELD(storage, free_bytes),
@@ -186,6 +194,7 @@ std::string ReportJson(const Report& report) {
                      FIELD(report, stripes),
                      FIELD(report, repair),
                      FIELD(report, storage),
+                     FIELD(report, cores),
                      FIELD(report, history),
                      FIELD(report, backup),
                      FIELD(report, advice),

@@ -11,6 +11,7 @@
 #include "cluster/members/site/founders.h"
 #include "cluster/members/site/other_copies.h"
 #include "front/status/advice.h"
+#include "front/status/cores_report.h"
 #include "front/status/fence_report.h"
 #include "node/branches/branch_shedding.h"
 
@@ -477,6 +478,7 @@ Report BuildReport(const Survey& survey) {
   report.witness = ReportWitness(survey);
   report.complete_through_ms = CompleteThrough(report.logs);
   report.entries_per_second = SumRate(survey, &Rates::entries);
+  report.cores = ReportCores(survey.view);
   report.stripes = ReportStripes(survey, claims);
   report.current = IsCurrent(report) && !report.etcd_is_old;
   if (report.source) report.source->lag.current = report.current;

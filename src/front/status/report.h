@@ -3,6 +3,7 @@
 // One cluster at one moment. An empty optional is a figure that is not known. A count that covers
 // only part of the cluster is a lower bound, and is left empty if that bound is 0.
 
+#include "cluster/members/placement/forecast.h"
 #include "front/status/survey.h"
 
 namespace harbor {
@@ -199,6 +200,7 @@ struct Report {
   StripeReport stripes;
   RepairReport repair;
   StorageReport storage;
+  std::optional<Forecast> cores;
   HistoryReport history;
   std::optional<BackupReport> backup;  // If one was ever begun from this cluster.
   std::vector<std::string> branches;

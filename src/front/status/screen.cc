@@ -5,6 +5,7 @@
 #include <ranges>
 #include <sstream>
 
+#include "front/status/cores_report.h"
 #include "front/status/fence_report.h"
 #include "front/status/words.h"
 
@@ -254,6 +255,7 @@ std::string ReportScreen(const Report& report, bool color) {
   ShowStripes(report, screen);
   screen.Row("Repair", RepairText(report));
   screen.Row("Disks", DiskText(report.storage));
+  if (report.cores && IsWorthShowing(*report.cores)) screen.Row("Cores", CoresText(*report.cores));
   if (report.history.keep_ms > 0) screen.Row("History", HistoryText(report.history));
   if (report.backup) {
     const std::optional<int64_t> age_ms = report.backup->age_ms;

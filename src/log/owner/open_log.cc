@@ -65,6 +65,7 @@ class OpenLog::Served final : public ServedLog {
 
   Future<Position> Read(std::shared_ptr<Job> job) override {
     if (closed()) return Gone<Position>();
+    ++open_log_->reads;
     return Start(open_log_->scope, ReadCaughtUp(std::move(job)));
   }
 

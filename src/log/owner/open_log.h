@@ -69,6 +69,7 @@ class OpenLog : public LogStore {
   LogEntries entries;
   Mutex turn;  // Held by whoever is adding to the log, or changing who may.
   Signal receipts_wanted;
+  uint64_t reads = 0;  // Of clients, which placement counts as load.
   std::map<std::string, Filter, std::less<>> peer_filters;  // As told to this owner.
   Arrears arrears{OwedBy(state())};
   Applier applier;

@@ -21,12 +21,15 @@ LogId StreamAt(uint32_t place) { return LogId{kFirstLandingStream + place}; }
 uint32_t PossibleCount(uint32_t logs) { return std::min(logs + 2, kMostStreams); }
 
 // How many streams are some quiet node's first choice.
-uint32_t FirstChoiceCount(const View& view) {
+uint32_t FirstChoiceCount(const View& view, bool is_standby) {
   const auto nodes = static_cast<uint32_t>(std::ranges::count_if(
       view.members, [](const auto& one) { return one.second.duty != Duty::kEvicted; }));
-  const uint32_t senders =
-      std::min(view.log_count(), nodes * (view.settings.TakesEntries() ? kSourcesPerNode : 1));
+  const uint32_t senders = std::min(view.log_count(), nodes * (is_standby ? kSourcesPerNode : 1));
   return std::max<uint32_t>(1, (senders + kSendersPerStream - 1) / kSendersPerStream);
+}
+
+uint32_t FirstChoiceCount(const View& view) {
+  return FirstChoiceCount(view, view.settings.TakesEntries());
 }
 
 uint32_t SharedCount(const View& view) { return std::max<uint32_t>(2, FirstChoiceCount(view)); }
@@ -186,6 +189,14 @@ std::vector<LogId> AllLogs(const View& view) {
 bool OwnsAnyLog(const View& view, NodeId node) {
   return std::ranges::any_of(AllLogs(view),
                              [&](LogId log) { return view.OwnerOf(log).node == node; });
+}
+
+std::vector<LogId> FirstChoicesAsPrimary(const View& view) {
+  std::vector<LogId> streams;
+  for (uint32_t place = FirstChoiceCount(view, /*is_standby=*/false); place-- > 0;) {
+    streams.push_back(StreamAt(place));
+  }
+  return streams;
 }
 
 std::vector<LogId> SharedStreamsFor(const View& view, NodeId sender) {

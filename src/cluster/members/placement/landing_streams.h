@@ -29,6 +29,8 @@ std::vector<LogId> AllLogs(const View& view);
 // Of those.
 bool OwnsAnyLog(const View& view, NodeId node);
 
+// The shared streams that do the work once this site is the primary.
+std::vector<LogId> FirstChoicesAsPrimary(const View& view);
 // The two shared streams for the batches of one node, of this site or another: first choice, then
 // second. They may not exist yet. When nodes fail or streams move, only a second changes, so as to
 // be on another machine than the first.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/members/records/load_map.h"
 #include "cluster/members/records/record_check.h"
 #include "cluster/members/upkeep/record_upkeep.h"
 
@@ -72,7 +73,8 @@ bool View::Merge(const MetaStore::Record& record) {
     splits.Set(log, UnpackMeta<ChildLog>(record.value));
   }
   records_[record.key] = record;
-  if (record.revision > newest_.revision && record.key != CompleteKey()) newest_ = record;
+  const bool may_be_lost = record.key == CompleteKey() || record.key == kLoadMapKey;
+  if (record.revision > newest_.revision && !may_be_lost) newest_ = record;
   return true;
 }
 
