@@ -5,6 +5,7 @@
 #include "cluster/members/placement/planning.h"
 #include "testkit/simulator/backup_fixture.h"
 #include "testkit/simulator/client_ports.h"
+#include "testkit/simulator/run.h"
 #include "testkit/simulator/seed_range.h"
 #include "testkit/simulator/story.h"
 
@@ -194,6 +195,7 @@ TEST_F(UnevenMap, IsRestoredFromABackupOnlyIntoAClusterWithTheSameMap) {
 }
 
 TEST(UnevenMaps, KeepEveryPromiseThroughRandomStories) {
+  ShowLog("off");
   for (const uint64_t seed : SeedRange("HARBOR_UNEVEN_SEEDS", 6)) {
     SCOPED_TRACE(seed);
     sim::Rng rng(~seed);
