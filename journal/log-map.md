@@ -26,7 +26,18 @@ The primary's map for following users, and a backup's source, carry the map once
 ## How it was checked
 
 - **Nothing changed without children.** The simulator hashes the trace of a run. Seeds 1 to 60 had the same hash, events and answers before and after.
-- **Everything asks the map.** `tests/simulated/clients/log_map_test.cc` starts clusters with scattered slots, a grandchild, a log of one slot and two logs with none. It covers routing, both scans, following users, a promotion, a reseed, a lost etcd, a backup and random stories. Those children are empty from their start, so no row moves.
+- **Everything asks the map.** `tests/simulated/clients/log_map_test.cc` starts clusters with scattered slots, a grandchild, a log of one slot and two logs with none. It covers routing, both scans, following users, a promotion, a reseed, a lost etcd, a backup and random stories. Those children are empty from their start, so no row moves. Its stories passed with seeds 1 to 120. Without the family in the directory, the test of a lost etcd fails.
+- **A lookup costs what it did.** In a loop over random slots, three runs took 1.3 to 1.7 ns before and 1.3 to 1.8 ns after. With half of the slots in children it takes 6.2 to 6.8 ns, probably because the branch is then mispredicted. The larger of the table's entry and the arithmetic would give the same log with no branch; that was not tried.
+
+## Foreign rows
+
+`log/state/own_slots.h` is the first piece of the second stage, and no log uses it yet. `OwnEntries` filters a parent's entries for a child, and `OwnRows` hides a state's rows of other slots. A test with every kind of effect checks that the two agree.
+
+- To get a foreign row is an error. "No such row" would turn a stale route into a wrong nil.
+- A scan reports foreign rows as gaps, like deleted ones. A child with one slot would otherwise read all of its parent's tables for one page.
+- The number of keys is scaled by a sample of the first 4,096 rows. That is poor if those share a hash tag.
+
+Linked tables were not begun. They change the interfaces of the disk and the block store, which half of all files include, and more urgent work was waiting for the compiler.
 
 ## What the next stage must do
 
@@ -38,6 +49,11 @@ Paths are under `src/`. The rules are in [the handover](split-handover.md).
 | `log/takeover/opening_for_writes.cc` | `AdoptFamily` must not take `has_taken` from etcd for a child that was made by a split. After opening, the owner must write its record to etcd if that differs. |
 | `log/takeover/recovered_streams.cc`, `cli/operate/recover.cc` | A new child has an id before it has a directory, and `recover` doubts any log of which nothing is left. `ClusterWithData`, like `Membership::HoldsBlocks`, looks only at the first logs. A child's record that is left in another cluster's etcd is not blanked. |
 | `cluster/members/placement` | Every id is claimed and opened as an empty log. A child must open only from its parent's links, and on another node. Ids need an author: the primary's etcd, in a transaction. Two reigns can still give one id to different slots, so `rejoin` must empty such a child and replace its record. |
+| `core/runtime/disk.h`, `testkit/world/drive.h`, `storage/blocks` | `Disk::Link`, links that a simulated power cut undoes, and a call that links a holder's copies under new ids. `RestingTables::Count` must count a linked file once. |
+| `storage/stream/extent_table.cc`, `storage/repair/collector.cc` | A linked extent keeps its parent's id, which its checksums cover, and only its copies get the child's. `IsGarbage` finds an extent by its copy's id, so it would pass a linked copy as garbage. |
+| `log/commit/applier.cc`, `node/requests/past_requests.cc` | Wrap the engine's snapshots in `OwnRows`, with the slots that the log had at that position. A parent's seed must keep the rows that it has given until `drop`, since `end` may return them. |
+| `log/rocks/database.cc` | `ExpiryFilter` should drop what `IsForeign` names, once the flushed position has reached `drop`. The memory engine needs the same. |
+| `log/execute/sweeper.cc` | It keeps its place in the deadlines, and the `i` row says how far hashes are filed. Both pass foreign rows, so both must start again when `end` returns slots. |
 | `log/execute`, `front/resp/session` | Only the view routes, and it may be stale. The log itself must refuse a slot that it lacks or has given, for reads too. Requests that were routed earlier, blocked commands and watches must then get `MOVED`. |
 | `log/landing/lander.cc`, `node/requests/log_requests.cc` | A lander refuses a log that its view lacks as invalid. That must become an error that passes. |
 | `front/resp/commands/scan_commands.cc` | Both scans are right only while the map stands still. If the slot of a `HARBOR.SCAN` cursor's tag moves to a child, the scan skips the logs between them. `SCAN` fixes its logs at the first call, and must add their children. |
