@@ -38,6 +38,31 @@ tests:
           - exp_labels: {severity: critical, cluster: p, peer: dr}
             exp_annotations: {summary: "p does not know how far behind dr is on 1 logs."}
 
+  - name: a silent owner's log is not taken for current
+    interval: 1m
+    input_series:
+      - {series: 'harbor_cluster_logs{cluster="p",node="a"}', values: 2x5}
+      - {series: 'harbor_peer_lag_seconds{cluster="p",log="0",peer="dr"}', values: 0.05x5}
+      - {series: 'harbor_relayed_lag_seconds{cluster="p",log="0",peer="dr"}', values: 1x5}
+      - {series: 'harbor_peer_lag_seconds{cluster="p",log="1",peer="dr"}', values: 0.05 stale}
+      - {series: 'harbor_relayed_lag_seconds{cluster="p",log="1",peer="dr"}', values: 1 4 stale}
+    promql_expr_test:
+      - expr: cluster_peer:harbor_peer_lag_seconds:max
+        eval_time: 0m
+        exp_samples:
+          - {labels: 'cluster_peer:harbor_peer_lag_seconds:max{cluster="p",peer="dr"}', value: 0.05}
+      - expr: cluster_peer:harbor_peer_lag_seconds:max
+        eval_time: 1m
+        exp_samples:
+          - {labels: 'cluster_peer:harbor_peer_lag_seconds:max{cluster="p",peer="dr"}', value: 4}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: HarborLagUnknown}
+      - eval_time: 4m
+        alertname: HarborLagUnknown
+        exp_alerts:
+          - exp_labels: {severity: critical, cluster: p, peer: dr}
+            exp_annotations: {summary: "p does not know how far behind dr is on 1 logs."}
+
   - name: a peer that lacks keys is reported though it has no lag
     interval: 1m
     input_series:

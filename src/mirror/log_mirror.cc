@@ -43,6 +43,9 @@ void LogMirror::RestartShipper(const std::string& peer) {
 }
 
 void LogMirror::Forget(const std::string& peer) {
+  if (const Peer* entry = open_log_.state().settings.FindPeer(peer)) {
+    std::ignore = EndRelayingOf(open_log_.context.cluster, open_log_.id(), entry->id);
+  }
   open_log_.MoveWatermark(peer, WatermarkMove::Clear());
   RestartShipper(peer);
 }

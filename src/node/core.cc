@@ -138,7 +138,8 @@ class RunningCore final : public Core {
             .streams = host_->StreamStatus(),
             .branch_logs = host_->BranchStatus(),
             .fence = fencing_->status(),
-            .detours = network_.Status()};
+            .detours = network_.Status(),
+            .relayed = host_->relay().All()};
   }
 
   Task<std::optional<PrimaryMap>> FindPrimaryMap() override { return primary_search_->Find(); }

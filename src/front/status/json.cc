@@ -81,7 +81,9 @@ Json ToJson(const NodeReport& node) {
 }
 
 Json ToJson(const LogPeerReport& peer) {
-  return {FIELD(peer, watermark), FIELD(peer, lag_ms), FIELD(peer, seeding), FIELD(peer, problem)};
+  return {FIELD(peer, watermark),         FIELD(peer, lag_ms),
+          FIELD(peer, seeding),           FIELD(peer, problem),
+          FIELD(peer, relayed_watermark), FIELD(peer, relayed_lag_ms)};
 }
 
 Json ToJson(const OpenGaps& gaps) {
@@ -116,6 +118,7 @@ Json WithLag(const Lag& lag, const Json& rest) {
 
 Json ToJson(const PeerReport& peer) {
   return WithLag(peer.lag, {FIELD(peer, paused),
+                            FIELD(peer, lag_at_most_ms),
                             FIELD(peer, entries_behind),
                             FIELD(peer, bytes_per_second),
                             FIELD(peer, limit_bytes_per_second),

@@ -171,6 +171,35 @@ LogReport ReportLog(const Survey& survey, LogId id, Holding claim) {
   return report;
 }
 
+// A relay does not know where a log ends, so its word never makes the log current.
+void AddRelayedWatermarks(const Survey& survey, std::vector<LogReport>& logs) {
+  for (const auto& [id, reading] : survey.readings) {
+    if (!reading.status.relayed) continue;
+    for (const RelayedWatermark& relayed : *reading.status.relayed) {
+      if (Raw(relayed.log) >= logs.size()) continue;
+      auto& peers = logs[Raw(relayed.log)].peers;
+      const auto found = peers.find(relayed.peer);
+      if (found == peers.end()) continue;
+      LogPeerReport& peer = found->second;
+      if (peer.watermark || peer.problem || peer.seeding == true) continue;
+      if (peer.relayed_watermark > relayed.position) continue;
+      peer.relayed_watermark = relayed.position;
+      peer.relayed_lag_ms = relayed.lag_at_most_ms;
+    }
+  }
+}
+
+std::optional<int64_t> LagAtMost(const std::vector<LogReport>& logs, const std::string& peer) {
+  int64_t most_ms = 0;
+  for (const LogReport& log : logs) {
+    const LogPeerReport& shipped = log.peers.at(peer);
+    const std::optional<int64_t> ms = shipped.watermark ? shipped.lag_ms : shipped.relayed_lag_ms;
+    if (!ms) return std::nullopt;
+    most_ms = std::max(most_ms, *ms);
+  }
+  return most_ms;
+}
+
 struct LogLag {
   std::optional<int64_t> ms;
   bool seeding = false;
@@ -209,6 +238,7 @@ PeerReport ReportPeer(const Survey& survey, const Report& report, const Peer& pe
     const bool proven = shipped.watermark || shipped.lag_ms > kCurrentWithinMs;
     return LogLag{proven ? shipped.lag_ms : std::nullopt, shipped.seeding == true};
   });
+  if (!result.lag.worst_ms) result.lag_at_most_ms = LagAtMost(report.logs, peer.name);
   // It lacks some keys altogether, however recent the others are.
   result.too_narrow = std::ranges::any_of(report.logs, [&](const LogReport& log) {
     return log.peers.at(peer.name).obstacle == Obstacle::kTooNarrow;
@@ -465,6 +495,7 @@ Report BuildReport(const Survey& survey) {
         .push_back(ReportLog(survey, logs[i], claims[i]));
   }
   if (!settings.TakesWrites()) PassOnStreamProblems(claims, report);
+  if (settings.TakesWrites()) AddRelayedWatermarks(survey, report.logs);
   for (const Peer& peer : settings.peers) {
     report.peers[peer.name] = ReportPeer(survey, report, peer);
   }

@@ -53,6 +53,9 @@ struct LogPeerReport {
   std::optional<std::string> problem;
   Obstacle obstacle = Obstacle::kOther;
   bool catching_up = false;
+  // By another node than the owner, while that gives no watermark.
+  std::optional<Position> relayed_watermark;
+  std::optional<int64_t> relayed_lag_ms;  // At most.
 };
 
 struct LogReport {
@@ -97,6 +100,8 @@ struct PeerReport {
   Filter filter;            // No other key is shipped to it.
   bool too_narrow = false;  // It holds fewer keys than that, until it is seeded again.
   std::optional<uint64_t> entries_behind;  // What would be lost now.
+  // If only relays speak for some logs: the most that any log's lag can be.
+  std::optional<int64_t> lag_at_most_ms;
   std::optional<double> bytes_per_second;
   std::optional<uint64_t> limit_bytes_per_second;  // For all servers together, if there is one.
 };

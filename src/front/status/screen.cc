@@ -73,6 +73,8 @@ std::string LagText(const Lag& lag) {
 std::string LossText(const PeerReport& peer) {
   if (peer.lag.logs_seeding > 0) return "all of each log that is still being seeded";
   if (peer.too_narrow) return "the keys outside its earlier filter, until it is reseeded";
+  if (peer.lag_at_most_ms)
+    return "at most the writes of the last " + SpanText(*peer.lag_at_most_ms);
   if (!peer.lag.worst_ms) return "unknown";
   if (peer.entries_behind == 0u) return "nothing";
   const std::string entries = peer.entries_behind

@@ -165,6 +165,18 @@ void AddLog(const Series& series, const LogStatus& log) {
   }
 }
 
+void AddRelayed(const Series& node, const NodeStatus& status) {
+  if (!status.relayed) return;
+  for (const RelayedWatermark& relayed : *status.relayed) {
+    const Series shipped =
+        node.With("log", std::to_string(Raw(relayed.log))).With("peer", relayed.peer);
+    shipped.Gauge("harbor_relayed_watermark_position", relayed.position,
+                  "The watermark of another node's log, as far as this node knows.");
+    shipped.Gauge("harbor_relayed_lag_seconds", Seconds(std::optional(relayed.lag_at_most_ms)),
+                  "No entry above that watermark is older than this.");
+  }
+}
+
 void AddStripes(const Series& node, const NodeStatus& status, Code code) {
   std::vector<uint64_t> by_remaining(code.width() + 1);
   uint64_t unsurveyed = 0;
@@ -285,6 +297,7 @@ std::string MetricsText(const NodeFigures& figures) {
   for (const LogStatus& log : status.logs) {
     AddLog(node.With("log", std::to_string(Raw(log.id))), log);
   }
+  AddRelayed(node, status);
   AddStripes(node, status, figures.view.settings.code);
   AddHistory(node, status);
   AddBackup(node, status);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/members/records/view.h"
+#include "log/format/relayed_watermark.h"
 #include "log/state/job.h"
 
 namespace harbor {
@@ -73,6 +74,19 @@ class ServedLog {
   virtual Signal& watermark_moved() = 0;
 };
 
+// What this node knows of the watermarks of other nodes' logs.
+class RelayedWatermarks {
+ public:
+  virtual ~RelayedWatermarks() = default;
+
+  // It may fall, or become empty, from one call to the next.
+  virtual std::optional<RelayedWatermark> Find(LogId log, std::string_view peer) const = 0;
+  // The node that hears the receipts of the log's present owner. Null if none does.
+  virtual const Member* RelayOf(LogId log) const = 0;
+  // Notified when any may have risen.
+  virtual Signal& moved() = 0;
+};
+
 // The logs of this node.
 class LogRouter {
  public:
@@ -87,6 +101,8 @@ class LogRouter {
   virtual std::shared_ptr<ServedLog> Find(LogId log) = 0;
   // Set while this node's takeover of the log waits for other nodes.
   virtual std::optional<Wait> WaitOf(LogId /*log*/) const { return std::nullopt; }
+  // Null for a branch.
+  virtual RelayedWatermarks* relayed() { return nullptr; }
   virtual const View& view() const = 0;
   virtual NodeId self() const = 0;
   // Whether this node is of a primary that serves on a lease, and has none.

@@ -27,12 +27,12 @@ NewPiece CheckedPieceOf(LandingBatch batch) {
 
 }  // namespace
 
-Task<Landed> LandFromPeer(Lander& lander, Land message) {
+Task<Landed> LandFromPeer(Lander& lander, ReceiptCopier& copier, Land message) {
   const Instant arrived_at = Now();
   std::vector<Future<>> receipts;
-  std::vector<RecentCommits::Commit> ranges;
+  std::vector<LandedRange> ranges;
   for (LandingBatch& batch : BatchesIn(message)) {
-    ranges.push_back({.log = batch.log, .first = batch.chunk.first, .last = batch.chunk.last});
+    ranges.push_back({batch.log, batch.grant, batch.chunk.first, batch.chunk.last, batch.base});
     receipts.push_back(lander.Take(CheckedPieceOf(std::move(batch)), message.round));
   }
   if (!std::ranges::all_of(receipts, &Future<>::ready)) {
@@ -43,6 +43,7 @@ Task<Landed> LandFromPeer(Lander& lander, Land message) {
     const Result<> outcome = co_await receipts[i].Outcome();
     if (outcome.ok()) {
       RecentCommits::OfThisNode().Note(ranges[i].log, ranges[i].first, ranges[i].last);
+      copier.Copy(message.route.from, std::move(ranges[i]));
       continue;
     }
     const Error error = outcome.Is(Fault::kNoSpace) ? DisksAreFull() : outcome.error();

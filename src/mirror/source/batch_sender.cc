@@ -212,7 +212,9 @@ Task<> BatchSender::Send() {
     NoteStage("ship_wait", 1ms * open_log_.executor.clock().AgeMs(batch.chunk.first_time_ms));
     terms_->next = std::max(terms_->next, batch.chunk.last + 1);
     window_->NoteSent(raw_bytes);
-    in_flight_->Send(std::move(batch), raw_bytes, std::move(large_turn));
+    Added<RelayBase> base;
+    if (in_flight_->lands()) base = relay_feed_.BaseFor(terms_->sink_level, batch.lag_ms);
+    in_flight_->Send(std::move(batch), raw_bytes, std::move(large_turn), std::move(base));
     reader_->Advance(terms_->next);
   }
 }

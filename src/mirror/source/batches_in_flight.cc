@@ -29,7 +29,8 @@ Duration OnLink(Duration round_trip, Duration held) {
 
 }  // namespace
 
-void BatchesInFlight::Send(Batch batch, size_t raw_bytes, Credit::Loan large_turn) {
+void BatchesInFlight::Send(Batch batch, size_t raw_bytes, Credit::Loan large_turn,
+                           Added<RelayBase> base) {
   const Position last = batch.chunk.last;
   HARBOR_CHECK(sent_through_ < batch.chunk.first && batch.chunk.first <= last);
   sent_through_ = last;
@@ -49,6 +50,7 @@ void BatchesInFlight::Send(Batch batch, size_t raw_bytes, Credit::Loan large_tur
   const Sent sent{last, batch.chunk.first_time_ms, raw_bytes, Now()};
   flying_.push_back(std::make_shared<Flying>(sent, std::move(large_turn), std::move(batch)));
   flying_.back()->bytes = bytes;
+  flying_.back()->base = std::move(base);
   raw_bytes_ += raw_bytes;
   if (stream) {
     scope_.Spawn(LandOrSendOn(flying_.back(), *stream));
@@ -64,13 +66,13 @@ Task<> BatchesInFlight::PayForCopy(Flying& flying) {
 Task<Duration> BatchesInFlight::CallLander(FlyingPtr flying, GrantId grant, LogId stream) {
   co_await PayForCopy(*flying);
   const Batch& batch = *flying->batch;
-  const Future<Duration> receipt =
-      link_.bundler().Send(PeerAt(sink_.name, link_.LanderOf(stream).address),
-                           {.route = batch.route,
-                            .stream = stream,
-                            .lag_ms = batch.lag_ms,
-                            .batch = {batch.route.log, grant, batch.term.id, batch.chunk},
-                            .bytes_sent = bytes_sent_});
+  const Future<Duration> receipt = link_.bundler().Send(
+      PeerAt(sink_.name, link_.LanderOf(stream).address),
+      {.route = batch.route,
+       .stream = stream,
+       .lag_ms = batch.lag_ms,
+       .batch = {batch.route.log, grant, batch.term.id, batch.chunk, flying->base},
+       .bytes_sent = bytes_sent_});
   co_return co_await receipt.Get();
 }
 

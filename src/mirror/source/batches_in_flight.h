@@ -35,7 +35,7 @@ class BatchesInFlight {
 
   // The batch begins after the last one's end. There may be a gap, if the sink has those entries.
   // The caller has paid the link for one copy. Any further one waits for its own turn.
-  void Send(Batch batch, size_t raw_bytes, Credit::Loan large_turn);
+  void Send(Batch batch, size_t raw_bytes, Credit::Loan large_turn, Added<RelayBase> base = {});
   // Waits until the oldest is durable at the peer, as all before it are. Throws the sink's error.
   // One caller at a time.
   Task<Sent> TakeOldest();
@@ -66,6 +66,7 @@ class BatchesInFlight {
     std::optional<GrantId> landing;  // Under which a copy is on its way to a lander.
     bool at_sink = false;
     std::optional<Error> failure;  // The sink's.
+    Added<RelayBase> base;
   };
   using FlyingPtr = std::shared_ptr<Flying>;
 

@@ -330,6 +330,7 @@ void Shipper::OnReceipt(Position position) { MoveWatermark(progress_.OnReceipt(p
 
 void Shipper::MoveWatermark(std::optional<WatermarkMove> move) {
   if (!move) return;
+  sender_.relay_feed().NoteMove(*move);
   open_log_.MoveWatermark(peer_.name, *move);
   HARBOR_CHECK(!progress_.seeding() || !open_log_.watermarks().Of(peer_.name));
 }

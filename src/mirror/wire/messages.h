@@ -7,6 +7,7 @@
 #include "log/format/directory_state.h"
 #include "log/format/known_lack.h"
 #include "mirror/wire/clock_comparison.h"
+#include "mirror/wire/relay_messages.h"
 #include "mirror/wire/row_tally.h"
 
 namespace harbor {
@@ -191,7 +192,8 @@ struct LandingBatch {
   GrantId grant;
   TermId term{};
   Chunk chunk;
-  HARBOR_FIELDS(log, grant, term, chunk);
+  Added<RelayBase> base;
+  HARBOR_FIELDS(log, grant, term, chunk, base);
 };
 
 // Every batch has landed, but for those that are refused.

@@ -5,6 +5,7 @@
 #include "cluster/members/records/settings.h"
 #include "log/directory/accepted_loss.h"
 #include "log/format/past_usage.h"
+#include "log/format/relayed_watermark.h"
 #include "log/state/gaps.h"
 #include "mirror/wire/detour_status.h"
 #include "mirror/wire/peer_status.h"
@@ -78,8 +79,9 @@ struct NodeStatus {
   std::vector<LogStatus> branch_logs;
   Added<FenceStatus> fence;
   Added<std::vector<DetourStatus>> detours;
+  Added<std::vector<RelayedWatermark>> relayed;
   HARBOR_FIELDS(name, disk_bytes, free_bytes, repair, logs, disk_problem, streams, branch_logs,
-                fence, detours);
+                fence, detours, relayed);
 };
 
 struct GetNodeStatus {

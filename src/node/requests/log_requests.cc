@@ -117,7 +117,7 @@ Task<std::optional<SinkTime>> OnCheckIn(LogHost& host, CheckIn request) {
 Task<Landed> OnLand(LogHost& host, Land request) {
   CheckRoute(host, request.route);
   Lander& lander = host.GetLander(request.stream);
-  co_return co_await LandFromPeer(lander, std::move(request));
+  co_return co_await LandFromPeer(lander, host.copier(), std::move(request));
 }
 
 Task<Empty> OnVoidGrants(LogHost& host, VoidGrants request) {
@@ -135,12 +135,15 @@ Task<Empty> OnForgetWatermark(LogHost& host, ForgetWatermark request) {
   co_return {};
 }
 
-Task<Empty> OnLossNotice(LogHost& host, LossNotice notice) {
+Task<Empty> OnLossNotice(Cluster& cluster, LogHost& host, LossNotice notice) {
   CheckRoute(host, notice.route);
   for (const Peer& peer : host.view().settings.peers) {
     if (peer.id == notice.route.from) notice.route.RequireFrom(peer.name);
   }
+  // First, since the log may not be open here yet.
+  Task<> relays_told = EndRelayingOf(cluster, notice.route.log, notice.route.from);
   host.Get(notice.route.log).mirror.NoteLossAt(notice.route.from);
+  co_await std::move(relays_told);
   co_return {};
 }
 
@@ -355,6 +358,7 @@ void HandleComparison(RpcServer& server, LogHost& host) {
 
 void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   server.Handle<Locate>([&cluster](Locate request) { return OnLocate(cluster, request); });
+  host.relay().Serve(server);
   ServeWhereabouts(server, cluster);
   ServeWords(server, cluster);
   ServeAges(server, cluster);
@@ -375,7 +379,8 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
       [&host](OfferEvidence offer) { return OnOfferEvidence(host, std::move(offer)); });
   server.Handle<AcceptLoss>(
       [&cluster, &host](AcceptLoss request) { return OnAcceptLoss(cluster, host, request); });
-  server.Handle<LossNotice>([&host](LossNotice notice) { return OnLossNotice(host, notice); });
+  server.Handle<LossNotice>(
+      [&cluster, &host](LossNotice notice) { return OnLossNotice(cluster, host, notice); });
   server.Handle<CheckIn>([&host](CheckIn request) { return OnCheckIn(host, std::move(request)); });
   server.Handle<Land>([&host](Land request) { return OnLand(host, std::move(request)); });
   server.Handle<AppendPieces>(

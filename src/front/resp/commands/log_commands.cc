@@ -170,6 +170,35 @@ Task<> HarborWatermark(Client& client, Args args, Reply& reply) {
       slot, [&](Log log) { return ReplyWatermark(log, id, peer, wanted, deadline, reply); });
 }
 
+Task<> HarborRelayed(Client& client, Args args, Reply& reply) {
+  CheckMayWaitWithoutEra(client);
+  const bool waits = args.size() == 5;
+  if (!waits && args.size() != 3) RejectSyntax();
+  const std::string peer = PeerArg(client.node, args[2]);
+  const Position wanted = waits ? CountArg(args[3]) + 1 : 0;
+  const Instant deadline = waits ? DeadlineArg(args[4]) : Now();
+  const LogId log = client.node.LogOf(SlotOf(args[1]));
+  RelayedWatermarks* relayed = client.node.router.relayed();
+  if (relayed == nullptr) Reject("ERR no peer is named '{}'; see 'harbor peer list'", peer);
+  std::optional<RelayedWatermark> known = relayed->Find(log, peer);
+  while ((!known || known->position < wanted) && Now() < deadline) {
+    co_await relayed->moved().Wait(deadline);
+    known = relayed->Find(log, peer);
+  }
+  const Member* relay = relayed->RelayOf(log);
+  reply.Array(4);
+  reply.Integer(Raw(log));
+  known ? reply.Integer(known->position) : reply.Nil();
+  known ? reply.Integer(known->lag_at_most_ms) : reply.Nil();
+  relay != nullptr ? reply.Bulk(relay->client_address) : reply.Nil();
+}
+
+void HarborPositions(Client& client, Args args, Reply& reply) {
+  if (!Is(args[1], "on") && !Is(args[1], "off")) RejectSyntax();
+  client.wants_positions = Is(args[1], "on");
+  reply.Ok();
+}
+
 TermId TermArg(BytesView text) {
   uint64_t term = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), term, 16);
@@ -240,6 +269,9 @@ Commands LogCommands() {
       Overlapping(Alone("harbor.watermark", "key peer [above milliseconds]", -3, kReadOnly,
                         HarborWatermark, kOneKey)),
       Alone("harbor.commits", "since part parts", 4, kReadOnly, HarborCommits),
+      // Any node answers, so the key is not declared as one.
+      Alone("harbor.relayed", "key peer [above milliseconds]", -3, kReadOnly, HarborRelayed),
+      ChangingNode(AtOnce("harbor.positions", "ON|OFF", 2, kReadOnly, HarborPositions)),
       // The log holds values that have since been deleted.
       {.name = "harbor.log",
        .usage = "log from count [skip] [AFTER token]",

@@ -21,6 +21,7 @@ void Client::Reset() {
   access = node.authenticator.required() ? Access::kNone : Access::kAdmin;
   confirms = false;
   follows = false;
+  wants_positions = false;
   name.clear();
   multi.reset();
   Unwatch();

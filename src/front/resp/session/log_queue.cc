@@ -152,6 +152,7 @@ void LogQueue::Accept(Flight& flight) {
   if (flight.confirmation && !answers.ends.empty()) {
     flight.confirmation->Request(node_.options.confirm_timeout);
   }
+  if (flight.work.service.tells_positions) answers.position = **flight.outcome;
   Keep(std::move(answers), std::move(flight.confirmation));
   EndHolds();
 }

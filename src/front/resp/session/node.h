@@ -30,6 +30,7 @@ struct Service {
   bool confirms = false;
   bool follows = false;
   bool only_reads = false;
+  bool tells_positions = false;  // The connection's choice, and not the user's.
 
   bool operator==(const Service&) const = default;
 };
