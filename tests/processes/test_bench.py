@@ -48,6 +48,7 @@ def test_every_write_is_covered_and_reads_back_from_dr(shared_pair, tmp_path, wo
     assert run["reads_offered"] == run["reads_answered"] == 300
     assert harbor_json("bench", "--report", record)["read_ms"] == run["read_ms"]
     assert run["lag_ms"]["max"] > 0
+    assert run["worst_any_lag_ms"]["max"] <= run["worst_lag_ms"]["max"]
 
     dr = shared_pair.config("dr")
     assert harbor_json("bench", "-c", dr, "--check", record)["writes_checked"] == 600

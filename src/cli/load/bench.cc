@@ -39,7 +39,8 @@ class Worker {
         .burst = options_.burst,
         .pipeline = options_.pipeline,
         .requests = std::max<uint64_t>(options_.requests / options_.plan.lanes, 1),
-        .track_coverage = probed};
+        .track_coverage = probed,
+        .track_positions = options_.probe.kind == LagProbe::kWatermark};
     std::vector<Coverage*> coverages;
     for (const LaneRecord& lane : log.lanes) {
       const auto make_script = [&](const LaneRecord& live) {
@@ -91,7 +92,7 @@ class Worker {
     const double ratio = options_.read_percent / 100;
     options.rate *= ratio;
     options.requests = UINT64_MAX;
-    options.track_coverage = false;
+    options.track_coverage = options.track_positions = false;
     options.reads_beside_writes = true;
     if (options.channel) *options.channel += kFirstReadersChannel;
     Lane& reader =

@@ -15,15 +15,21 @@ class Coverage {
 
   // It hears of each acknowledgement from now on. Its owner covers and finishes it.
   void AlsoTell(Backlog& backlog) { other_ = &backlog; }
+  // The writes that are acknowledged from now on are at or below this, if it is set.
+  void NotePosition(std::optional<Position> position) { position_ = position; }
   void Acknowledge(uint64_t sequence, Duration now);
   // The log's owner has said that the first `count` acknowledged writes are covered.
   void Cover(uint64_t count, Duration now);
+  // Any node has told of this watermark. That counts only for Figure::kAny.
+  void CoverThrough(Position watermark, Duration now);
   // Charges the writes that were never covered with their age so far.
   void Finish(Duration now);
 
   uint64_t acknowledged() const { return acknowledged_; }
   // The count at the first break in the sequence numbers from `count` on, or else the whole count.
   uint64_t UnbrokenThrough(uint64_t count) const;
+  // Whether a higher watermark than CoverThrough has had would cover more.
+  bool awaits_position() const { return !counts_at_.empty(); }
   bool caught_up() const { return by_owner_.empty(); }
   // One past the sequence number of the last write that the owner said is covered.
   uint64_t covered_end() const { return by_owner_.covered_end(); }
@@ -35,11 +41,14 @@ class Coverage {
   uint64_t acknowledged_ = 0;
   uint64_t next_sequence_ = 0;
   std::vector<uint64_t> breaks_;  // The counts after which a request was not acknowledged.
+  std::optional<Position> position_;
+  // How many of the acknowledged writes are at or below each position.
+  std::deque<std::pair<Position, uint64_t>> counts_at_;
 };
 
-// Turns a log's positions into counts of covered writes. Replies to writes carry no position, but
-// a sample bounds them: the writes acknowledged before it are at or below its `last`, and in a
-// lane each is at least one below the next.
+// Turns a log's positions into counts of covered writes. It needs no positions in replies, which
+// 0.4.1 lacks. A sample bounds them: the writes acknowledged before it are at or below its `last`,
+// and in a lane each is at least one below the next.
 class PositionSamples {
  public:
   using Counts = std::vector<uint64_t>;  // Acknowledged writes, by lane.

@@ -38,7 +38,9 @@ void OwnerLink::Tend(bool waiting) {
 
 void OwnerLink::Connect() {
   const Router& router = place_.router;
-  Join(place_.lines.To(place_.io, router.credentials(), router.Owner(slot_), channel_));
+  Credentials credentials = router.credentials();
+  credentials.asks_for_positions = asks_for_positions_;
+  Join(place_.lines.To(place_.io, credentials, router.Owner(slot_), channel_));
 }
 
 void OwnerLink::Share(uint32_t channel) {
@@ -93,7 +95,9 @@ Lane::Lane(Workplace& place, LaneRecord record, const Options& options,
       link_(place, record_.first_slot, options.channel,
             {.on_replies = [this](std::span<Reply> replies) { OnReplies(replies); },
              .on_lost = [this] { AbandonInFlight(); },
-             .on_sent = [this] { Send(); }}) {}
+             .on_sent = [this] { Send(); }}) {
+  if (options.track_positions) link_.AskForPositions();
+}
 
 void Lane::OfferThrough(Duration time) {
   started_ = true;
@@ -150,6 +154,7 @@ void Lane::Send() {
 void Lane::OnReplies(std::span<Reply> replies) {
   const Duration now = place_.Elapsed();
   for (const Reply& reply : replies) {
+    if (reply.position) coverage_.NotePosition(reply.position);
     if (reply.IsError()) NoteError(reply);
     if (++replies_to_oldest_ == script_->Commands(next_ - in_flight_.size())) Settle(reply, now);
   }
@@ -199,6 +204,7 @@ void Lane::AbandonInFlight() {
     record_.unknown.Add(oldest, next_);
     record_.sent = next_;
   }
+  coverage_.NotePosition(std::nullopt);
   next_ = record_.sent;
   in_flight_.clear();
   in_flight_bytes_ = 0;

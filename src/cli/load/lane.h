@@ -50,6 +50,8 @@ class OwnerLink {
   void Share(uint32_t channel);
   // Its next connection will be its own.
   void StopSharing() { channel_.reset(); }
+  // On the connections that it makes.
+  void AskForPositions() { asks_for_positions_ = true; }
 
  private:
   void Connect();
@@ -64,6 +66,7 @@ class OwnerLink {
   std::shared_ptr<Line::Sender> sender_;  // Set with the line.
   Instant heard_;                         // Or when nothing was due.
   Instant connect_at_;
+  bool asks_for_positions_ = false;
 };
 
 // Sends a script's requests in order over one connection, and records what became of each.
@@ -76,6 +79,7 @@ class Lane {
     size_t pipeline = 0;
     uint64_t requests = UINT64_MAX;  // The most to offer.
     bool track_coverage = false;
+    bool track_positions = false;
     bool reads_beside_writes = false;  // Such a lane is measured apart.
     Lines::Channel channel;
   };
