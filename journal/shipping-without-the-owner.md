@@ -34,7 +34,7 @@ The model keeps today's limit of one batch under way. Pipelining commits would n
 
 ## Who may answer: `relayed_watermarks.pml`
 
-A *relay* is a node that answers for a watermark of a log that it does not own. The study called it a witness, but that word now names the third site.
+A *relay* is a node that answers for a watermark of a log that it does not own. The study called it a witness, but that word now names the third site. [Relays](relays.md) says how they were built.
 
 1. **A watermark is a base and the receipts of one grant.** The base is the owner's watermark, with the grant that the owner then knew. A later base replaces both the position and the ranges beyond a gap, and an earlier one is ignored (`OLD_BASE`).
    Keeping the ranges gives a false answer: a revocation forgets what lay beyond a gap, and the gap is then filled by another way. So does keeping the higher position, after a loss.

@@ -31,7 +31,7 @@ Task<Empty> WatermarkRelay::Hear(CopyReceipts receipts) {
   const Instant now = Now();
   const WallMs steady_ms = cluster_.clock().Steady();
   for (const LandedRange& range : receipts.ranges) {
-    if (Raw(range.log) < settings.logs) table_.Hear(peer->id, range, now, steady_ms);
+    if (Raw(range.log) < cluster_.view().log_count()) table_.Hear(peer->id, range, now, steady_ms);
   }
   moved_.Notify();
   co_return {};
