@@ -475,6 +475,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [A table could be lost unseen while its commit was stalled](table-is-lost-while-its-commit-stalls.md)
 - [A takeover reported a loss when it had all that it needed](takeover-reports-a-loss-it-could-rule-out.md)
 - [On a thin link that buffers, a backlog was sent over and over](thin-link-never-catches-up.md)
+- [A silent lander cost a quiet node two seconds](silent-lander-costs-a-quiet-node-two-seconds.md)
 - [A heartbeat on too few disks was confirmed and shipped](torn-heartbeat-is-confirmed-and-shipped.md)
 - [The clocks' trial ended by a date that every clock denied](trial-ends-by-a-date-that-all-clocks-deny.md)
 - [A twin of the standby takes confirmed writes](twin-standby-takes-confirmed-writes.md)

@@ -52,8 +52,8 @@ Task<> BatchSender::Run(Terms terms) {
   HARBOR_CHECK(!running());
   HARBOR_CHECK(0 < terms.next && terms.next <= open_log_.entries.last() + 1);
   terms_.emplace(std::move(terms));
-  in_flight_.emplace(cluster_.network(), link_, terms_->sink, landers_, peer_.bytes_per_second,
-                     bytes_sent_, *open_log_.context.node, cluster_.view().log_count());
+  in_flight_.emplace(cluster_.network(), link_, terms_->sink, peer_, bytes_sent_,
+                     *open_log_.context.node, cluster_.view().log_count());
   reader_.emplace(open_log_.context, open_log_.entries);
   window_.emplace(link_.window(), options_.window_bytes);
   confirmed_through_ = 0;

@@ -70,7 +70,6 @@ class BatchSender {
   const MirrorOptions& options_;
   const std::function<void(Position)> confirmed_;
 
-  Landers landers_{link_, peer_};
   LagMeter lag_{open_log_, peer_.name};
   RelayFeed relay_feed_{open_log_, peer_};
   ClockComparison clocks_{open_log_};

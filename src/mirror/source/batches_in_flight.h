@@ -1,12 +1,12 @@
 #pragma once
 
 #include "log/directory/node_share.h"
-#include "mirror/source/landers.h"
+#include "mirror/link/peer_link.h"
 
 namespace harbor {
 
-// The batches of one conversation with a sink that no watermark covers yet. A small one goes to a
-// lander, to a second if that is late, and to the sink itself if neither will do. While a copy
+// The batches of one conversation with a sink that no watermark covers yet. A small one goes to the
+// landers, and to the sink itself if they will not do. While a copy
 // is still under way, another needs room in the link's CopyBudget.
 class BatchesInFlight {
  public:
@@ -20,15 +20,13 @@ class BatchesInFlight {
   };
 
   // Every byte that the peer has answered is added to `bytes_sent`. All that is passed by reference
-  // must outlive it, and `sink` and `bytes_per_second` are read anew at each use.
-  BatchesInFlight(Network& network, PeerLink& link, const Location& sink, Landers& landers,
-                  const uint64_t& bytes_per_second, std::shared_ptr<uint64_t> bytes_sent,
-                  const NodeShare& node, uint32_t site_logs)
+  // must outlive it, and `sink` and `peer` are read anew at each use.
+  BatchesInFlight(Network& network, PeerLink& link, const Location& sink, const Peer& peer,
+                  std::shared_ptr<uint64_t> bytes_sent, const NodeShare& node, uint32_t site_logs)
       : network_(network),
         link_(link),
         sink_(sink),
-        landers_(landers),
-        bytes_per_second_(bytes_per_second),
+        peer_(peer),
         bytes_sent_(std::move(bytes_sent)),
         node_(node),
         site_logs_(site_logs) {}
@@ -73,10 +71,7 @@ class BatchesInFlight {
   bool HasLanded(const Flying& flying) const { return grant_ && flying.landed == grant_.id; }
   Duration TimeToCross() const;
   // Ends once the batch has landed, or is on its way to the sink.
-  Task<> LandOrSendOn(FlyingPtr flying, LogId stream);
-  Task<> PayForCopy(Flying& flying);
-  // Yields how long the lander held it.
-  Task<Duration> CallLander(FlyingPtr flying, GrantId grant, LogId stream);
+  Task<> LandOrSendOn(FlyingPtr flying);
   void SendToSinkThrough(Position last);
   // Yields false if the batch has landed meanwhile.
   Task<bool> AwaitTurnAtSink(Flying& flying);
@@ -86,8 +81,7 @@ class BatchesInFlight {
   Network& network_;
   PeerLink& link_;
   const Location& sink_;
-  Landers& landers_;
-  const uint64_t& bytes_per_second_;  // The peer's limit, or 0.
+  const Peer& peer_;
   const std::shared_ptr<uint64_t> bytes_sent_;
   const NodeShare& node_;
   const uint32_t site_logs_;
