@@ -2,7 +2,7 @@
 """What one stalled, silent or killed node does to each figure of lag.
 
 It starts 10 + 18 nodes with 7 logs over a 40 ms link, so that owners, landers and plain holders are
-different nodes, and offers 4,000 writes a second to each log. All parts take about four minutes.
+different nodes, and offers 4,000 writes a second to each log. All parts take about eight minutes.
 
   healthy    No faults.
   roles      Stops one node of each role, and the client, for 50, 120 and 250 ms. Each figure is
@@ -10,6 +10,9 @@ different nodes, and offers 4,000 writes a second to each log. All parts take ab
   random     Stops one random node at a time, for 20 to 400 ms.
   owner      Stops a log's owner for 250 ms, 16 times.
   failover   Kills an owner, or stops it for good, and times the first write that an heir takes.
+  noisy      Stops DR's nodes at random, each for about 3% of the time, as a busy host would.
+  losses     Kills or silences a DR lander, alone or with a log's DR owner, and both of a log's
+             owners.
   disaster   Kills all of the primary's nodes at once, and counts the acknowledged writes that DR
              lacks. The link lives on, so only what had not been sent is lost.
 """
@@ -221,6 +224,60 @@ def failover(stalls: Stalls) -> Rows:
             yield f"owner {what}: {label}", listed(values)
 
 
+def noisy(stalls: Stalls) -> Rows:
+    pids = [one["pid"] for one in stalls.pair.processes("dr", "node")]
+    dice, seconds = stalls.dice, 30
+    signals = []
+    for pid in pids:
+        at = 0.0
+        while (at := at + dice.expovariate(1 / 0.6)) < seconds:
+            signals.append((at, pid, signal.SIGSTOP))
+            at += min(dice.lognormvariate(math.log(0.011), 1), 0.25)
+            signals.append((at, pid, signal.SIGCONT))
+    before = stalls.pair.link_stats()["bytes_to_dr"], stalls.cpu_seconds("dr")
+    with stalls.load(seconds) as run:
+        try:
+            for at, pid, how in sorted(signals):
+                sleep_until(run["start"] + at)
+                os.kill(pid, how)
+        finally:
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
+        cpu = stalls.cpu_seconds("dr") - before[1]
+    sent = stalls.pair.link_stats()["bytes_to_dr"] - before[0]
+    yield from overall("noisy DR", run)
+    yield "noisy DR: link bytes, DR's CPU µs a write", listed(
+        [sent / run["acknowledged"], 1e6 * cpu / run["acknowledged"]])
+
+
+def losses(stalls: Stalls) -> Rows:
+    def victims(what: str) -> list[str]:
+        primary, dr = (stalls.pair.cluster(site).status() for site in ("primary", "dr"))
+        lander, log = dr["streams"][0]["owner"], stalls.dice.randrange(LOGS)
+        source, sink = primary["logs"][log]["owner"], dr["logs"][log]["owner"]
+        return list({"a DR lander": {lander}, "it and a DR owner": {lander, sink},
+                     "both owners": {source, sink}}[what])
+
+    for what in ("a DR lander", "it and a DR owner", "both owners"):
+        for fault, how in (("killed", signal.SIGKILL), ("silent", signal.SIGSTOP)):
+            peaks = []
+            for _ in range(3):
+                names = victims(what)
+                pids = [stalls.pair.process(name)["pid"] for name in names]
+                try:
+                    with stalls.load(4) as run:
+                        sleep_until(run["start"] + 1 + stalls.dice.uniform(0, 0.25))
+                        struck = now()
+                        for pid in pids:
+                            os.kill(pid, how)
+                finally:
+                    for name in names:
+                        (stalls.pair.resume if how == signal.SIGSTOP else stalls.pair.start)(name)
+                peaks.append(peak(run, "exposure", struck, struck + 2.5))
+                stalls.await_rest()
+            yield f"{what} {fault}: exposure", listed(peaks)
+
+
 def disaster(stalls: Stalls) -> Rows:
     """Each write has a key of its own, so reading DR checks the bench's count of exposed ones."""
     lacking, exposed = [], []
@@ -241,7 +298,7 @@ def disaster(stalls: Stalls) -> Rows:
 
 PARTS: dict[str, Callable[[Stalls], Rows]] = {
     "healthy": healthy, "roles": roles, "random": random_stalls, "owner": owner,
-    "failover": failover, "disaster": disaster}
+    "failover": failover, "noisy": noisy, "losses": losses, "disaster": disaster}
 
 
 def main() -> None:
