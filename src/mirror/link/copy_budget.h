@@ -28,6 +28,9 @@ class CopyBudget {
   // A batch that has been under way for less than this is no later than all are.
   Duration LateAlikeUntil() const { return usual_trip_.value_or(Duration{}) * 9 / 8; }
 
+  // What the copies after one stall may come to.
+  size_t burst_bytes() const { return static_cast<size_t>(burst_bytes_); }
+
   struct Late {
     size_t bytes = 0;
     Instant sent_at{};
@@ -52,8 +55,8 @@ class CopyBudget {
   static constexpr Duration kQueuesCountFor = 10s;
 
   DecayingSum confirmed_bytes_{kRateTime};
-  double burst_bytes_ = 0;  // What copies may come to.
-  double spent_ = 0;        // And not yet earned back.
+  double burst_bytes_ = 0;
+  double spent_ = 0;  // And not yet earned back.
   Instant spent_at_{};
   int overdrafts_ = 0;  // Since the last receipt.
   std::optional<Duration> usual_trip_;

@@ -12,11 +12,9 @@ constexpr Duration kAvoidedFor = 1s;
 constexpr Duration kFailedFor = 250ms;
 // For a hedge that lacks a budget, or a second lander that is on time.
 constexpr Duration kHedgeRetryTick = 5ms;
-// An idle connection is closed, TCP sends only a few packets at first, and a lander that has moved
-// or has not opened the grant is found out only by a batch. So one that is not in use gets copies
-// for a moment now and then, and is ready when a hedge needs it.
-constexpr Duration kRehearsalInterval = 10s;
-constexpr Duration kRehearsalTime = 60ms;
+constexpr Duration kWarmingInterval = 10s;
+constexpr Duration kWarmingTime = 60ms;
+constexpr size_t kFirstFlightBytes = 14 * kKiB;
 // A hedge that was not needed costs a few bytes, and each millisecond that one waits is lag.
 // Two landers that are both so far overdue are no better than the sink.
 constexpr HedgeTimer::Rules kHedgeRules{.first_delay = 250ms,
@@ -77,22 +75,35 @@ Task<Duration> Landers::Land(Request request) {
   HARBOR_CHECK(first.has_value());
   Send(landing, *first, Copy::kFirst);
   const std::optional<LogId> second = ChooseNext(*landing);
+  if (second) KeepWarm(*second);
   if (second && WantsEarlyCopy(*landing, LanderOf(*first), LanderOf(*second))) {
     Send(landing, *second, Copy::kFurther);
   }
   co_return co_await landing->outcome.Get();
 }
 
-bool Landers::WantsEarlyCopy(const Landing& landing, const Lander& first, Lander& second) {
+bool Landers::WantsEarlyCopy(const Landing& landing, const Lander& first, const Lander& second) {
   const CopyBudget& budget = link_.copies();
-  if (second.is_silent() || !budget.HasRoom(1ms * landing.request.parcel.lag_ms)) return false;
-  const Instant now = Now();
-  if (now >= second.last_sent_at + kRehearsalInterval) {
-    second.rehearsal_ends_at = now + kRehearsalTime;
-  }
-  if (now < second.rehearsal_ends_at) return true;
   // An operator who limits the rate has said that bytes are scarce.
-  return peer_.bytes_per_second == 0 && budget.IsWorthEarlyCopies(first.stalls.ShareOfTime(now));
+  if (peer_.bytes_per_second != 0 || second.is_silent()) return false;
+  if (!budget.HasRoom(1ms * landing.request.parcel.lag_ms)) return false;
+  return Now() < second.warms_until || budget.IsWorthEarlyCopies(first.stalls.ShareOfTime(Now()));
+}
+
+// An idle connection is closed, and the stream may have moved. A new connection also sends only ten
+// packets in its first round trip, so a busy node widens it with real copies.
+void Landers::KeepWarm(LogId stream) {
+  Lander& lander = LanderOf(stream);
+  if (Now() < lander.last_sent_at + kWarmingInterval) return;
+  lander.last_sent_at = Now();
+  if (link_.copies().burst_bytes() > kFirstFlightBytes) lander.warms_until = Now() + kWarmingTime;
+  scope_.Spawn(CheckOn(stream));
+}
+
+Task<> Landers::CheckOn(LogId stream) {
+  const std::shared_ptr<Lander> lander = streams_[stream].lander;
+  auto found = co_await Try(link_.AskAsABatch(PeerAt(peer_.name, lander->address), stream));
+  if (!found.ok() || found->epoch != lander->epoch) Seek(stream);
 }
 
 void Landers::Send(const LandingPtr& landing, LogId stream, Copy copy) {

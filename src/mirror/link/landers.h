@@ -49,7 +49,7 @@ class Landers {
     Instant answered_at{};
     Instant avoided_until{};
     StallRecord stalls;
-    Instant rehearsal_ends_at = Instant::min();
+    Instant warms_until = Instant::min();
     Instant last_sent_at = Instant::min();
 
     bool is_silent() const { return overdue_copy > answered_copy; }
@@ -70,7 +70,9 @@ class Landers {
   Lander& LanderOf(LogId stream) { return *streams_[stream].lander; }
   std::optional<LogId> Choose(LogId log, std::span<const LogId> streams);
   std::optional<LogId> ChooseNext(const Landing& landing);
-  bool WantsEarlyCopy(const Landing& landing, const Lander& first, Lander& second);
+  bool WantsEarlyCopy(const Landing& landing, const Lander& first, const Lander& second);
+  void KeepWarm(LogId stream);
+  Task<> CheckOn(LogId stream);
   enum class Copy : uint8_t { kFirst, kFurther };
   void Send(const LandingPtr& landing, LogId stream, Copy copy);
   Task<> PayAndDeliver(std::weak_ptr<Landing> landing, size_t bytes, LogId stream);

@@ -224,9 +224,10 @@ Task<> PeerLinks::KeepDoors() {
   }
 }
 
-Task<> PeerLink::Connect(Callee node) {
-  const CallOptions as_a_batch{Priority::kCommit, contacts_->patience()};
-  const auto answer = co_await Try(cluster_.network().Call(node, Locate{}, as_a_batch));
+Task<> PeerLink::Connect(Callee node) { std::ignore = co_await Try(AskAsABatch(node, {})); }
+
+Task<Location> PeerLink::AskAsABatch(const Callee& node, LogId log) {
+  return cluster_.network().Call(node, Locate{log}, {Priority::kCommit, contacts_->patience()});
 }
 
 Task<> PeerLink::ConnectToSink(Peer peer, LogId log) {

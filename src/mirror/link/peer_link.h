@@ -89,6 +89,8 @@ class PeerLink {
   // These make the connections that shipping will need, which takes several round trips. A failure
   // is left for the shipper to find.
   Task<> Connect(Callee node);
+  // Connect, which also tells where that node has the log.
+  Task<Location> AskAsABatch(const Callee& node, LogId log);
   Task<> ConnectToSink(Peer peer, LogId log);
   Landers& landers() { return landers_; }
   ShipRounds& rounds() { return rounds_; }

@@ -128,14 +128,15 @@ Task<bool> BatchesInFlight::AwaitTurnAtSink(Flying& flying) {
     co_await answered_.WaitFor(kBudgetInterval);
   }
   if (HasLanded(flying)) co_return false;
-  if (flying.copies == 0 || peer_.bytes_per_second == 0) {
-    ++flying.copies;
-    co_return true;
-  }
+  const bool is_paid = flying.copies++ == 0;
+  // One that is paid for still waits out the pause after a copy that went ahead of it.
+  if (peer_.bytes_per_second == 0 || (is_paid && copy_paid_at_ <= flying.sent.at)) co_return true;
   flying.awaits_turn = true;
-  co_await FirstOf(link_.Spend(peer_.bytes_per_second, flying.bytes), UntilLanded(flying));
+  co_await FirstOf(link_.Spend(peer_.bytes_per_second, is_paid ? 0 : flying.bytes),
+                   UntilLanded(flying));
   flying.awaits_turn = false;
   flying.held_until = Now();
+  if (!is_paid && !HasLanded(flying)) copy_paid_at_ = Now();
   co_return !HasLanded(flying);
 }
 

@@ -92,6 +92,7 @@ class BatchesInFlight {
   Grant grant_;
   Instant paid_until_{};  // When all that was sent would have gone at the rate that may land.
   Instant land_from_{};
+  Instant copy_paid_at_{};  // The last one for the sink, at the peer's rate limit.
   Signal answered_;
   Mutex sink_order_;  // Keeps a first copy behind an earlier batch that waits for its turn.
   Scope sink_calls_;

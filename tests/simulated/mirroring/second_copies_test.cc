@@ -130,21 +130,27 @@ TEST(EarlyCopies, DoNotSlowCatchingUp) {
   pair.Finish();
 }
 
-TEST(SecondLander, IsSentABatchNowAndThenSoThatItsConnectionStaysOpen) {
-  LoadedPair pair(1, 200'000);
-  pair.WriteFor(3s);
-  Instant last = Now();
-  Duration longest_gap{};
-  pair.intercept = [&, count = pair.intercept](const Message& message) {
-    if (LandsIn(message, kSecondStream)) longest_gap = std::max(longest_gap, Now() - last);
-    if (LandsIn(message, kSecondStream)) last = Now();
-    return count(message);
+TEST(SecondLander, IsCalledNowAndThenSoThatItsConnectionStaysOpen) {
+  Scenario scenario;
+  scenario.AwaitWatermark(scenario.Write());
+  scenario.RunFor(5s);
+  const std::string source = scenario.Owner(scenario.primary()).name();
+  const std::string lander = scenario.dr().Owner(kSecondStream)->name();
+  size_t calls = 0;
+  scenario.intercept = [&](const Message& message) {
+    if (message.from.name == source && message.to.name == lander && message.reply == nullptr &&
+        message.method == Locate::kMethod && Unpack<Locate>(message.request).log == kSecondStream) {
+      ++calls;
+    }
+    return Fate{};
   };
-  pair.RestartCounting();
-  pair.WriteFor(30s);
-  EXPECT_LT(std::max(longest_gap, Now() - last), 11s);
-  EXPECT_LT(pair.CopiesOfEachValue(), 1.06);
-  pair.Finish();
+  for (int second = 0; second < 60; ++second) {
+    scenario.Write();
+    scenario.RunFor(1s);
+  }
+  EXPECT_GE(calls, 4);
+  EXPECT_LE(calls, 7);
+  scenario.Finish();
 }
 
 }  // namespace
