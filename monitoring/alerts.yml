@@ -118,6 +118,15 @@ groups:
         annotations:
           summary: "A promotion would not fence {{ $labels.cluster }}."
 
+      - alert: HarborCannotFailOver
+        expr: |
+          max by (cluster) (harbor_failover_ready) == 0
+          and on (cluster) harbor_cluster_automatic == 1 and on (cluster) harbor_cluster_primary == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A disaster at {{ $labels.cluster }} would not promote its heir."
+
       - alert: HarborNodesDown
         expr: max by (cluster) (harbor_cluster_nodes_down) > 0
         for: 5m

@@ -154,6 +154,24 @@ tests:
           - exp_labels: {severity: critical, cluster: p}
             exp_annotations: {summary: "1 nodes of p refuse commands for want of a lease."}
 
+  - name: only a primary in automatic mode is expected to be ready for a failover
+    interval: 1m
+    input_series:
+      - {series: 'harbor_cluster_primary{cluster="p"}', values: 1x10}
+      - {series: 'harbor_cluster_automatic{cluster="p"}', values: 1x10}
+      - {series: 'harbor_failover_ready{cluster="p",node="a"}', values: 1 1 0x8}
+      - {series: 'harbor_failover_ready{cluster="p",node="b"}', values: 0x10}
+      - {series: 'harbor_cluster_primary{cluster="q"}', values: 1x10}
+      - {series: 'harbor_cluster_automatic{cluster="q"}', values: 0x10}
+      - {series: 'harbor_failover_ready{cluster="q",node="a"}', values: 0x10}
+    alert_rule_test:
+      - {eval_time: 6m, alertname: HarborCannotFailOver}
+      - eval_time: 8m
+        alertname: HarborCannotFailOver
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster: p}
+            exp_annotations: {summary: "A disaster at p would not promote its heir."}
+
   - name: stripes alert by the blocks that they can still lose
     interval: 1m
     input_series:

@@ -414,6 +414,8 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [An old primary that was cut off went on taking writes](cut-off-primary-takes-writes.md)
 - [A receiver's drill stopped the primary by way of its witness](a-receivers-drill-reaches-the-primary-through-its-witness.md)
 - [A fenced primary served again after `accept-loss` had emptied its logs](emptied-log-gets-a-first-lease.md)
+- [A `promote` that was killed in its wait left no site serving](killed-promote-leaves-no-site-serving.md)
+- [`witness remove --force` left the old pact grantable](broken-pact-stays-grantable.md)
 - [A rebuilt primary that was cut off answered for data that it lacked](rebuilt-primary-takes-silence-for-consent.md)
 - [A refused `peer add` of a drill's copy deposed production](refused-peer-add-deposes-production.md)
 - [In a disaster, DR's status advised `peer remove`](status-in-a-disaster-advises-peer-remove.md)

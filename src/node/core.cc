@@ -114,7 +114,7 @@ class RunningCore final : public Core {
     network_.HandleForwarding(server_);
     ServeLogRequests(server_, cluster_, *host_);
     primary_search_.emplace(cluster_, server_, [this] { return Source(); });
-    fencing_.emplace(cluster_, server_);
+    fencing_.emplace(cluster_, server_, surroundings_.promote);
     if (surroundings_.measure_power) {
       server_.Handle<GetLoad>(
           [this](GetLoad) { return Ready(ReadLoad(surroundings_, options_.self, *host_)); });

@@ -3,6 +3,7 @@
 #include "cluster/members/records/slot_map.h"
 #include "core/base/cpu_power.h"
 #include "log/owner/served_log.h"
+#include "node/fencing/unattended.h"
 #include "node/messages/core_options.h"
 #include "node/messages/identity_messages.h"
 #include "node/messages/status_messages.h"
@@ -33,6 +34,8 @@ struct Surroundings {
   std::function<bool()> is_clock_synchronized = [] { return false; };
   // Without it, logs are placed by count.
   std::function<CpuPower()> measure_power;
+  // See FailoverKeeper.
+  PromoteUnattended promote;
 };
 
 // A whole node but for its client and HTTP ports. Destroying it is a crash.

@@ -4,6 +4,7 @@
 
 #include "cluster/members/placement/landing_streams.h"
 #include "cluster/members/site/founders.h"
+#include "testkit/simulator/witness_host.h"
 
 namespace harbor::simulate {
 
@@ -198,6 +199,7 @@ sim::Fabric::Fate Faults::Intercept(const sim::Fabric::Message& message) {
 }
 
 void Faults::Spring(const sim::Host& host, sim::Fabric::Fate& fate) {
+  if (host.site == WitnessHost::kName) return;
   Site& site = deployment_.site(host.site);
   const auto node = std::ranges::find(site.nodes(), host.name, &Node::name);
   if (node == site.nodes().end() || node->gone) return;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/operate/recover.h"
+#include "cli/operate/unattended.h"
 #include "cluster/members/placement/landing_streams.h"
 #include "core/runtime/promise.h"
 #include "testkit/simulator/deployment.h"
@@ -279,7 +280,7 @@ Task<> Site::ServeAs(Node& node) {
       {machine.network(), machine.disk(), machine.meta(), engines, cpu_time,
        [this] { return backlog_bytes; }, MeasureSimulatedSpeed, [this] { return core_wait; },
        [] { return Duration{}; }, [] { return std::nullopt; }, recover,
-       [&node] { return node.is_synchronized; }, measure_power},
+       [&node] { return node.is_synchronized; }, measure_power, PromoteAsDeputy},
       OptionsFor(node));
   node.core = &machine.Own(std::move(core));
   const std::unique_ptr<Node, void (*)(Node*)> forget(&node, [](Node* it) { it->core = nullptr; });

@@ -107,7 +107,7 @@ class NodeProcess {
         etcd_(loop, credentials_, config.EtcdAddresses()),
         engines_(RocksOptionsFor(config, cache_)) {}
 
-  Task<> Run(RecoverCluster recover) {
+  Task<> Run(RecoverCluster recover, PromoteUnattended promote) {
     // A sanitizer replaces the allocator, and its own memory would count.
     if (TuneAllocator()) {
       scope_.Spawn(GovernMemory(config_.memory_bytes, std::bind_front(&NodeProcess::Share, this)));
@@ -128,7 +128,7 @@ class NodeProcess {
         {network_, disk_, etcd_, engines_, ProcessCpuTime, backlog, MeasureCpuSpeed,
          TakeMeanCoreWait, TimeQueued, [] { return CpuQuota(); },
          std::bind_front(&NodeProcess::RunAsCommand, this, std::move(recover)), IsClockSynchronized,
-         PowerMeter()},
+         PowerMeter(), std::move(promote)},
         OptionsFor(config_, node_, limits_, cache_));
     scope_.Spawn(VouchForBusyLoop(core_->cluster(), MemberTlsFiles(config_, node_.name)));
     scope_.Spawn(KeepAuditTrail(core_->cluster(), disk_));
@@ -248,8 +248,8 @@ class NodeProcess {
 
 }  // namespace
 
-void RunNode(AsioLoop& loop, const Config& config, const std::string& name,
-             RecoverCluster recover) {
+void RunNode(AsioLoop& loop, const Config& config, const std::string& name, RecoverCluster recover,
+             PromoteUnattended promote) {
   const NodeConfig& node = config.Node(name);
   const std::string ip = SafeListenIp(config, node);
   // Before it joins: a node that announced itself and then failed would fence its running twin.
@@ -259,7 +259,7 @@ void RunNode(AsioLoop& loop, const Config& config, const std::string& name,
   // A write past `ulimit -f` is then an error of the disk's like any other.
   std::signal(SIGXFSZ, SIG_IGN);
   NodeProcess process(loop, config, node, ip);
-  loop.Run(process.Run(std::move(recover)));
+  loop.Run(process.Run(std::move(recover), std::move(promote)));
 }
 
 }  // namespace harbor

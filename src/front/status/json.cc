@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "front/status/fence_report.h"
 #include "front/status/words.h"
 
 namespace harbor {
@@ -12,6 +13,7 @@ using Json = nlohmann::ordered_json;
 Json ToJson(const BackupReport& backup);
 Json ToJson(const DetourStatus& detour);
 Json ToJson(const Forecast& cores);
+Json ToJson(const FailoverReading& failover);
 Json ToJson(const WitnessReading& witness);
 Json ToJson(const NodeReport& node);
 Json ToJson(const LogPeerReport& peer);
@@ -153,9 +155,20 @@ Json ToJson(const RepairReport& repair) {
 
 Json ToJson(const BackupReport& backup) { return {FIELD(backup, time_ms), FIELD(backup, age_ms)}; }
 
+Json ToJson(const FailoverReading& failover) {
+  return {{"mode", NameOf(failover.policy.mode)},
+          FIELD(failover.policy, max_loss_ms),
+          FIELD(failover, ready),
+          FIELD(failover, reason)};
+}
+
 Json ToJson(const WitnessReading& witness) {
-  return {FIELD(witness, address), FIELD(witness, heir), FIELD(witness, fenced),
-          FIELD(witness, reason), FIELD(witness, nodes_without_lease)};
+  return {FIELD(witness, address),
+          FIELD(witness, heir),
+          FIELD(witness, fenced),
+          FIELD(witness, reason),
+          FIELD(witness, nodes_without_lease),
+          FIELD(witness, failover)};
 }
 
 Json ToJson(const HistoryReport& history) {

@@ -507,6 +507,7 @@ Report BuildReport(const Survey& survey) {
   }
 
   report.witness = ReportWitness(survey);
+  report.unaware_heir = UnawareHeirOf(survey.view.settings);
   report.complete_through_ms = CompleteThrough(report.logs);
   report.entries_per_second = SumRate(survey, &Rates::entries);
   report.cores = ReportCores(survey.view);

@@ -167,12 +167,20 @@ struct BackupReport {
   std::optional<int64_t> age_ms;
 };
 
+struct FailoverReading {
+  FailoverPolicy policy;
+  // Whether the heir would promote itself after a disaster now, or would report that.
+  std::optional<bool> ready;
+  std::optional<std::string> reason;  // If not.
+};
+
 struct WitnessReading {
   Address address;
   std::string heir;
   std::optional<bool> fenced;  // Whether a promotion of the heir would fence the primary now.
   std::optional<std::string> reason;  // If not.
   size_t nodes_without_lease = 0;
+  FailoverReading failover;
 };
 
 enum class Severity : uint8_t { kCritical, kWarning, kNote };
@@ -202,6 +210,9 @@ struct Report {
   std::optional<std::string> other_copies;  // What a primary may do in place of accepting a loss.
   std::optional<SourceReport> source;
   std::optional<WitnessReading> witness;
+  // The heir of a pact that was dropped by force, and that neither other site is known to have
+  // ended.
+  std::optional<std::string> unaware_heir;
   StripeReport stripes;
   RepairReport repair;
   StorageReport storage;

@@ -250,7 +250,10 @@ std::string ReportScreen(const Report& report, bool color) {
              fmt::format("{} ({}, {}) at {}", report.cluster, NameOf(report.role.shown()),
                          NameOf(report.code), TimeText(report.time_ms)));
   ShowMirror(report, screen);
-  if (report.witness) screen.Row("Witness", WitnessText(*report.witness));
+  if (report.witness) {
+    screen.Row("Witness", WitnessText(*report.witness));
+    screen.Row("Failover", FailoverText(*report.witness));
+  }
   screen.Gap();
   ShowNodes(report, screen);
   ShowLogs(report, screen);

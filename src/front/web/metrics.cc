@@ -76,6 +76,10 @@ void AddCluster(const Series& node, const View& view) {
              "Whether the cluster was the primary and has been replaced.");
   node.Gauge("harbor_cluster_witness", settings.witness.has_value(),
              "Whether the cluster has a witness.");
+  node.Gauge(
+      "harbor_cluster_automatic",
+      settings.witness && settings.witness->failover.mode == FailoverPolicy::Mode::kAutomatic,
+      "Whether the heir is to promote itself after a disaster.");
   node.Gauge("harbor_cluster_logs", view.log_count(), "Logs in the cluster.");
   node.Gauge("harbor_cluster_data_blocks", settings.code.k, "Blocks needed to read a stripe.");
   node.Gauge("harbor_cluster_parity_blocks", settings.code.m, "Blocks that a stripe may lose.");
@@ -97,6 +101,10 @@ void AddNode(const Series& node, const NodeFigures& figures) {
              "Whether this node refuses commands for want of a lease.");
   node.Gauge("harbor_fence_ready", fence.obstacle == "",
              "Whether this node is in charge, and finds that a promotion would fence the primary.");
+  node.Gauge("harbor_failover_ready", fence.failover_obstacle == "",
+             "Whether this node is in charge, and finds that a disaster would promote the heir.");
+  node.Counter("harbor_failovers_reported_total", fence.failovers_reported,
+               "Times that this node would have promoted its cluster, but only reported that.");
   const auto shunned_for = [self](Symptom symptom) {
     return self != nullptr && self->slow && self->symptom == symptom;
   };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/members/records/pact_rules.h"
 #include "mirror/link/peer_link.h"
 #include "mirror/sites/known_sites.h"
 #include "mirror/wire/own_settings.h"
@@ -114,8 +115,12 @@ Word WordToSend(const Cluster& cluster) {
 void StoreIfNews(Settings& settings, const Word& heard) {
   if (!heard || !MayStore(settings, *heard)) return;
   settings.awaited = *heard;
-  if (settings.level < FormatLevel::kContinuity) settings.awaited->witness.reset();
+  if (settings.level < FormatLevel::kContinuity) {
+    settings.awaited->witness.reset();
+    settings.awaited->broken_pact.reset();
+  }
   settings.witness = settings.awaited->witness;
+  if (settings.awaited->broken_pact) NoteBrokenPact(settings, *settings.awaited->broken_pact);
 }
 
 void KeepLater(Word& known, Word heard) {

@@ -25,6 +25,11 @@ Bytes RoleAndPactOf(const Settings& own) {
   return Pack(std::tuple(own.role, own.followed, own.witness, own.pact));
 }
 
+void Forget(Settings& settings, const Pact& ended) {
+  if (settings.pact == ended) settings.pact.reset();
+  if (settings.broken_pact && settings.broken_pact->pact == ended) settings.broken_pact.reset();
+}
+
 std::string TheWitness(const Settings& own) { return "the witness at " + own.witness->address; }
 std::string TheHeir(const Settings& own) { return "the heir " + own.witness->HeirOf(own.name); }
 
@@ -38,6 +43,7 @@ Contact PactKeeper::Watch::Note(std::string problem) {
 PactKeeper::PactKeeper(Cluster& cluster, RpcServer& server) : cluster_(cluster) {
   server.Handle<LeavePact>([this](LeavePact) { return Leave(); });
   scope_.Spawn(Run());
+  scope_.Spawn(KeepEndingBrokenPact());
 }
 
 Added<FenceStatus> PactKeeper::status() const {
@@ -95,7 +101,7 @@ Task<> PactKeeper::Step(Settings own) {
 
 Task<PactLedger> PactKeeper::SwapNews(Settings own) {
   const ReignNews news = NewsOf(own);
-  const auto [ledger, hears_primary] = co_await CallWitness(
+  const auto [ledger, hears_primary, forecast] = co_await CallWitness(
       cluster_.network(), *own.witness, AskWitness{news.latest, news.leader, own.TakesWrites()});
   if (ledger.latest.Supersedes(news.latest) && !cluster_.network().IsReceiver(ledger.leader)) {
     std::ignore = co_await Try(NoteReign(cluster_, ledger.latest, ledger.leader));
@@ -173,9 +179,32 @@ Task<> PactKeeper::End(Settings own, bool ask_witness, bool ask_heir) {
     Fail(Fault::kUnavailable, "{}; {}", ProblemOf(TheWitness(own), by_witness),
          ProblemOf(TheHeir(own), by_heir));
   }
-  co_await ChangeOwnSettings(cluster_, [pact = request.pact](Settings& settings) {
-    if (settings.pact == pact) settings.pact.reset();
-  });
+  co_await ChangeOwnSettings(cluster_,
+                             [pact = request.pact](Settings& settings) { Forget(settings, pact); });
+}
+
+Task<> PactKeeper::KeepEndingBrokenPact() {
+  while (true) {
+    while (!cluster_.settings().broken_pact || !IsInCharge(cluster_)) {
+      co_await cluster_.changed().Wait();
+    }
+    std::ignore = co_await Try(EndBrokenPact(cluster_.settings()));
+    co_await Sleep(kStepInterval);
+  }
+}
+
+// If the pact has been used, the witness may at least tell of that promotion.
+Task<> PactKeeper::EndBrokenPact(Settings own) {
+  own.pact = own.broken_pact->pact;
+  own.witness = own.broken_pact->witness;
+  Result<PactLedger> ledger = co_await Try(SwapNews(own));
+  if (ledger.ok() && ledger->run != own.pact->witness_run) {
+    co_await ChangeOwnSettings(cluster_,
+                               [pact = *own.pact](Settings& settings) { Forget(settings, pact); });
+  } else {
+    co_await End(own, ledger.ok(), own.FindPeer(own.witness->HeirOf(own.name)) != nullptr);
+  }
+  spdlog::info("no promotion can use the pact that was dropped by force");
 }
 
 Task<Empty> PactKeeper::Leave() {

@@ -47,13 +47,15 @@ WitnessServer::History& WitnessServer::HistoryOf(const Reign& reign, const std::
 }
 
 WitnessReport WitnessServer::Answer(const AskWitness& question) {
-  auto& [ledger, heard_at, told_at] =
+  auto& [ledger, heard_at, told_at, forecast, forecast_at] =
       HistoryOf(question.latest, question.leader, question.is_primary);
+  if (question.forecast) std::tie(forecast, forecast_at) = std::pair(question.forecast, Now());
+  if (Now() >= forecast_at + WitnessReport::kSilence) forecast.reset();
   const bool hears_primary = heard_at && Now() < *heard_at + WitnessReport::kSilence;
   if (question.claim && (question.force || !hears_primary) && ledger.Grant(*question.claim)) {
     spdlog::warn("pact {} is granted for a promotion", question.claim->number.version);
   }
-  return {ledger, hears_primary};
+  return {ledger, hears_primary, forecast};
 }
 
 }  // namespace harbor

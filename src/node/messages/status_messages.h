@@ -65,7 +65,10 @@ struct FenceStatus {
   // Only the node in charge says why a promotion could not fence the primary now. Empty if it
   // could.
   std::optional<std::string> obstacle;
-  HARBOR_FIELDS(lacks_lease, obstacle);
+  // Likewise, why a disaster would not be followed by a promotion now. Never set in manual mode.
+  std::optional<std::string> failover_obstacle;
+  uint64_t failovers_reported = 0;  // By this process, in the mode that only reports.
+  HARBOR_FIELDS(lacks_lease, obstacle, failover_obstacle, failovers_reported);
 };
 
 struct NodeStatus {

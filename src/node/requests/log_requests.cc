@@ -282,19 +282,22 @@ Task<LogDescription> Describe(OpenLog& open_log, DescribeLog request) {
   co_await open_log.ConfirmLast();
   const DirectoryState& state = open_log.state();
   const bool whole = open_log.whole();
-  co_return LogDescription{.settings = state.settings,
-                           .history = state.history,
-                           .origin = state.origin,
-                           .first = open_log.entries.first(),
-                           .end = open_log.entries.end(),
-                           .whole = whole,
-                           .writable = open_log.context.writable(),
-                           .earliest_rewind = whole ? state.checkpoints.front().high.position : 0,
-                           .widening = state.widening,
-                           .seed = state.seed,
-                           .date_ms = open_log.context.cluster.clock().Civil(),
-                           .catch_up = GoalToMeet(open_log),
-                           .time = open_log.context.cluster.clock().Read()};
+  LogDescription description{.settings = state.settings,
+                             .history = state.history,
+                             .origin = state.origin,
+                             .first = open_log.entries.first(),
+                             .end = open_log.entries.end(),
+                             .whole = whole,
+                             .writable = open_log.context.writable(),
+                             .earliest_rewind = whole ? state.checkpoints.front().high.position : 0,
+                             .widening = state.widening,
+                             .seed = state.seed,
+                             .date_ms = open_log.context.cluster.clock().Civil(),
+                             .catch_up = GoalToMeet(open_log),
+                             .time = open_log.context.cluster.clock().Read()};
+  if (const auto age_ms = open_log.executor.clock().StalenessMs())
+    description.staleness_ms = *age_ms;
+  co_return description;
 }
 
 Task<Position> FindPosition(OpenLog& open_log, FindPositionBefore request) {

@@ -56,10 +56,19 @@ bool BreaksPact(const Settings& before, const Settings& after) {
 }
 
 void ReviewPact(const Settings& before, Settings& after) {
-  if (!Reigns(after)) after.pact.reset();
+  if (!Reigns(after)) {
+    after.pact.reset();
+    after.broken_pact.reset();
+  }
   HARBOR_CHECK(!after.witness || after.level >= FormatLevel::kContinuity);
   if (!BreaksPact(before, after)) return;
   Fail(Fault::kRefused, "{} has just made a pact with its witness; run this again", after.name);
+}
+
+void BreakPact(Settings& primary) {
+  if (primary.pact) primary.broken_pact = BrokenPact{*primary.pact, *primary.witness};
+  primary.pact.reset();
+  primary.witness.reset();
 }
 
 void RequireHeir(const Settings& own, const Pact& pact) {
@@ -74,6 +83,8 @@ void EndAsHeir(Settings& own, const Pact& pact) {
   RequireHeir(own, pact);
   Raise(own.ended_pact, pact.number);
 }
+
+void NoteBrokenPact(Settings& own, const Ruling& pact) { Raise(own.ended_pact, pact); }
 
 void PactLedger::Renew(const Pact& pact) const {
   if (pact.witness_run != run) Fail(Fault::kRefused, "the witness has restarted");

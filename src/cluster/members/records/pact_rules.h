@@ -15,6 +15,10 @@
 //           keeps its role and its witness, and awaits its heir.
 // 6. Grant. The witness grants the heir a pact that is armed, and that it has not agreed to end.
 // 7. Crown. The heir closes, unless it has agreed to end that pact, and then outwaits every lease.
+//
+// The failover policy is a part of the witness's entry, so by rules 1 and 5 an heir that promotes
+// itself obeys the primary's latest. An operator may break rule 5. The primary then goes on asking
+// for the end, and its word carries that request, so the pact ends once either site is in reach.
 
 #include "cluster/members/records/settings.h"
 
@@ -39,12 +43,18 @@ bool BreaksPact(const Settings& before, const Settings& after);
 // it.
 void ReviewPact(const Settings& before, Settings& after);
 
-// The heir's side. Both need settings that were read from etcd after the question came.
+// Drops the witness, and any pact, though nobody has agreed to its end.
+void BreakPact(Settings& primary);
+
+// The heir's side. The first two need settings that were read from etcd after the question came.
 
 // Throws kRefused unless it may renew the pact.
 void RequireHeir(const Settings& own, const Pact& pact);
 // Throws likewise, or else records that the pact may never be used.
 void EndAsHeir(Settings& own, const Pact& pact);
+
+// The same for a pact that the primary's word gives as broken, in any role.
+void NoteBrokenPact(Settings& own, const Ruling& pact);
 
 // The witness's side: all that one process knows of one history. The first three throw kRefused.
 struct PactLedger {
