@@ -98,3 +98,12 @@ Each tick of 10 ms goes to the first cause that fits. The figure in brackets is 
 Shipping before the reply is still needed, for the 3,119 writes and for real failures of an owner, but it will not move this table much.
 
 **My mistakes.** The machines cost 208 core-hours. The fill took 200 s and I had allowed the hosts 120 to meet, which wasted about 25. The profiles of the promoted site never started. The first guess at the causes looked only for long stalls, and explained none of the ticks.
+
+## A tenth of the size, after the first changes
+
+Written beforehand. Commits now ship before their replies, late landers get early copies, relays answer for silent owners, and logs are placed by load. One machine has no noise of this kind, and its packets are cheap.
+
+1. Do these lower exposure beside 0.4.1 on the same machines, and what do they cost in CPU, packets and write latency?
+2. Is the promoted site's collapse seen at this size, and does placing by load end it?
+
+The cluster is as in [the earlier tenths](fleet-runs.md#a-tenth-of-the-size-with-shared-streams): 10 machines of 4 cores, 20 of 2, and 2 of 4 for clients.
