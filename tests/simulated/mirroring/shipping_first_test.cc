@@ -48,11 +48,17 @@ class BusyPair : public Scenario {
 void ExpectNoWriteIsStranded(const Plan& plan) {
   for (uint64_t seed = 1; seed <= 4; ++seed) {
     BusyPair pair(plan, seed);
-    const Position last = *pair.TryOnce(pair.primary(), Scenario::Request::kBlindWrite);
+    pair.clients().Stop();
+    pair.RunFor(20ms);
+    const Ledger& ledger = pair.primary().ledger(Scenario::kLog);
+    const Position before = ledger.shown();
+    pair.Begin(pair.primary(), pair.Owner(pair.primary()), Scenario::Request::kBlindWrite);
+    // Not one more event runs after the one that answers.
+    ASSERT_TRUE(pair.RunUntil([&] { return ledger.shown() > before; }, 1s));
+    const Position last = ledger.shown();
     for (Node& node : pair.primary().nodes()) {
       node.machine.LosePower();
     }
-    pair.clients().Stop();
     pair.RunFor(100ms);
     EXPECT_GE(pair.ReadAll(pair.dr()), last) << "seed " << seed;
     pair.Finish();
