@@ -121,7 +121,15 @@ Task<Chunk> BatchSender::NextChunk(Position term_end, size_t& raw_bytes) {
 // places are left for rounds.
 bool BatchSender::ShipsAtOnce() const {
   return open_log_.state().settings.TakesWrites() && peer_.bytes_per_second == 0 &&
-         link_.room().HasRoom(Now()) && in_flight_->size() < kMaxBatchesInFlight / 2;
+         (link_.room().HasRoom(Now()) || CommitsGatherARound()) &&
+         in_flight_->size() < kMaxBatchesInFlight / 2;
+}
+
+// Rounds would then save nothing. See journal/noisy-hosts.md.
+bool BatchSender::CommitsGatherARound() const {
+  const StreamSender* sender = open_log_.context.node->sender;
+  return sender != nullptr && (sender->load()->usual_commit >= options_.batch_interval * 3 / 4 ||
+                               CommitTickOfNode() >= options_.batch_interval);
 }
 
 Duration BatchSender::CommitTickOfNode() const {
@@ -140,11 +148,7 @@ Task<> BatchSender::GatherBatch(Instant last_sent) {
   // The sink's pace is rounded to the nearest tick.
   const Instant earliest = last_sent + pace_ - tick / 2;
   if (Now() < earliest) co_await SleepUntil(earliest);
-  if (was_idle || tick == 0s) co_return;
-
-  const StreamSender* sender = open_log_.context.node->sender;
-  // Commits this slow gather as much as a round would. See journal/noisy-hosts.md.
-  if (sender != nullptr && sender->load()->usual_commit >= interval * 3 / 4) co_return;
+  if (was_idle || tick == 0s || CommitsGatherARound()) co_return;
   const size_t enough =
       std::min(in_flight_->lands() ? kSmallLandingBytes : kSmallBatchBytes, FullBatchBytes());
   co_await link_.rounds().Await({.interval = interval,

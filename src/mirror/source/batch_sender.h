@@ -49,6 +49,7 @@ class BatchSender {
  private:
   Task<> Send();
   bool ShipsAtOnce() const;
+  bool CommitsGatherARound() const;
   Duration CommitTickOfNode() const;
   Task<> GatherBatch(Instant last_sent);
   bool WindowIsFull() const;
