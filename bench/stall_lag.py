@@ -13,6 +13,7 @@ different nodes, and offers 4,000 writes a second to each log. All parts take ab
   noisy      Stops DR's nodes at random, each for about 3% of the time, as a busy host would.
   losses     Kills or silences a DR lander, alone or with a log's DR owner, and both of a log's
              owners.
+  link       Writes beside a link with little room, a round trip of 300 ms, and a cut.
   disaster   Kills all of the primary's nodes at once, and counts the acknowledged writes that DR
              lacks. The link lives on, so only what had not been sent is lost.
 """
@@ -38,6 +39,7 @@ ROLES = ("primary owner", "primary lander", "primary holder", "dr lander", "dr o
          "client")
 LENGTHS_MS = (50, 120, 250)
 FIGURES = {"exposure": "worst_exposure_ms", "any": "worst_any_lag_ms", "owner": "worst_lag_ms"}
+TIGHT_BYTES_A_WRITE = 64  # A fifth more than shipping in rounds takes.
 AFTERMATH = 0.35  # Seconds after a stall in which its effect is looked for.
 
 Rows = Iterator[tuple[str, str]]
@@ -278,6 +280,24 @@ def losses(stalls: Stalls) -> Rows:
             yield f"{what} {fault}: exposure", listed(peaks)
 
 
+def link(stalls: Stalls) -> Rows:
+    pair = stalls.pair
+    pair.link("--mbit", stalls.rate * TIGHT_BYTES_A_WRITE * 8 / 1e6)
+    before = pair.link_stats()["bytes_to_dr"]
+    with stalls.load(12) as run:
+        pass
+    yield from overall("tight link", run)
+    yield "tight link: bytes a write", listed([
+        (pair.link_stats()["bytes_to_dr"] - before) / run["acknowledged"]])
+    for what, flags in (("300 ms link", ("--mbit", 0, "--rtt-ms", 300)), ("cut link", ("--cut",))):
+        pair.link(*flags)
+        with stalls.load(4, "--drain-seconds", 0.5) as run:
+            pass
+        yield f"{what}: write ms p50, p99", ", ".join(
+            f"{run['write_ms'][share]:.1f}" for share in ("p50", "p99"))
+    pair.link("--heal", "--rtt-ms", 40)
+
+
 def disaster(stalls: Stalls) -> Rows:
     """Each write has a key of its own, so reading DR checks the bench's count of exposed ones."""
     lacking, exposed = [], []
@@ -298,7 +318,7 @@ def disaster(stalls: Stalls) -> Rows:
 
 PARTS: dict[str, Callable[[Stalls], Rows]] = {
     "healthy": healthy, "roles": roles, "random": random_stalls, "owner": owner,
-    "failover": failover, "noisy": noisy, "losses": losses, "disaster": disaster}
+    "failover": failover, "noisy": noisy, "losses": losses, "link": link, "disaster": disaster}
 
 
 def main() -> None:
