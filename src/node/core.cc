@@ -30,6 +30,7 @@
 #include "node/requests/primary_search.h"
 #include "node/time/clock_keeper.h"
 #include "node/time/completeness.h"
+#include "node/users/user_keeper.h"
 #include "storage/repair/verdict_hook.h"
 
 namespace harbor {
@@ -115,6 +116,7 @@ class RunningCore final : public Core {
     ServeLogRequests(server_, cluster_, *host_);
     primary_search_.emplace(cluster_, server_, [this] { return Source(); });
     fencing_.emplace(cluster_, server_, surroundings_.promote);
+    users_.emplace(cluster_, server_);
     if (surroundings_.measure_power) {
       server_.Handle<GetLoad>(
           [this](GetLoad) { return Ready(ReadLoad(surroundings_, options_.self, *host_)); });
@@ -139,8 +141,11 @@ class RunningCore final : public Core {
             .branch_logs = host_->BranchStatus(),
             .fence = fencing_->status(),
             .detours = network_.Status(),
-            .relayed = host_->relay().All()};
+            .relayed = host_->relay().All(),
+            .users = users_->status()};
   }
+
+  void SetFileUsers(UserAccounts accounts) override { users_->SetFileUsers(std::move(accounts)); }
 
   Task<std::optional<PrimaryMap>> FindPrimaryMap() override { return primary_search_->Find(); }
 
@@ -240,6 +245,7 @@ class RunningCore final : public Core {
   std::optional<LogHost> host_;
   std::optional<PrimarySearch> primary_search_;
   std::optional<Fencing> fencing_;
+  std::optional<UserKeeper> users_;
   std::optional<LoadKeeper> load_keeper_;
   RecoveryDeputy deputy_{cluster_, server_, surroundings_.recover};
   Future<> dismissed_;

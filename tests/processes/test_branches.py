@@ -133,7 +133,7 @@ def test_the_example_runs_unchanged_on_a_branch(init_site, tmp_path):
     password.write_text("secret\n")
     authorities.write_text("".join((site.tls_dir / "ca.crt").read_text() for site in (dr, east)))
     for site in (dr, east):
-        site.run("user", "add", "pay", "--confirm", "--access", "read-write",
+        site.run("user", "add", "--file", "pay", "--confirm", "--access", "read-write",
                  "--password-file", password)
         site.start_all()
 

@@ -30,8 +30,7 @@ def test_following_clients_go_on_after_a_disaster(start_pair, tmp_path):
     assert metric(pair, "harbor_failover_ready") == 1
     pair.client("primary").pipeline([("SET", *account) for account in OPENING.items()])
     password = pair.add_confirming_user()
-    for cluster in ("primary", "dr"):
-        pair.run(cluster, "user", "set", "default", "--no-confirm")
+    pair.run("primary", "user", "set", "default", "--no-confirm")
     addresses = ",".join(node["client"] for node in pair.processes(kind="node"))
     login = {"REDIS_PASSWORD": password.read_text().strip(), "FOLLOWS": "1"}
     with contextlib.ExitStack() as stack:

@@ -7,12 +7,15 @@
 #include "cli/operate/rejoin.h"
 #include "cli/operate/rivals.h"
 #include "cli/operate/switchover.h"
+#include "cli/operate/users.h"
 #include "cli/verbs/export_file.h"
 #include "cli/verbs/filtered_copy.h"
 #include "cli/verbs/filtered_trust.h"
 #include "cli/verbs/other_cluster.h"
+#include "front/config/recorded_users.h"
 #include "front/config/tls_folder.h"
 #include "front/status/cores_report.h"
+#include "front/status/user_advice.h"
 #include "front/status/words.h"
 
 namespace harbor {
@@ -75,7 +78,7 @@ class PromoteVerb : public Verb {
     // An interrupted run may have exported and dropped them.
     if (file) promotion.exported = file->size();
     json_ ? PrintJson(promotion) : Print(config.name(), promotion);
-    if (!json_ && !dry_run_ && !promotion.was_primary) PrintConfirmingUsers(config);
+    if (!json_ && !dry_run_ && !promotion.was_primary) PrintConfirmingUsers(admin);
     FailForUnreadableLogs(promotion);
     return kExitSuccess;
   }
@@ -91,9 +94,10 @@ class PromoteVerb : public Verb {
     std::ignore = std::fflush(stdout);
   }
 
-  void PrintConfirmingUsers(const Config& config) const {
+  void PrintConfirmingUsers(const Admin& admin) const {
     std::vector<std::string> names;
-    for (const User& user : config.clients.users) {
+    for (const User& user :
+         WithRecords(admin.config().clients.users, UsersOf(admin.view().settings))) {
       if (user.confirms) names.push_back(user.name);
     }
     if (names.empty()) return;
@@ -240,6 +244,20 @@ void NameResumedPeers(const Settings& before, const Settings& now) {
   }
 }
 
+// This also hands it any change that it has missed.
+void NameUsersThatDiffer(Admin& from, const std::string& heir) {
+  from.Run(from.Refresh());
+  const Settings& own = from.view().settings;
+  const bool has_users = own.users || !from.config().clients.users.empty();
+  if (!has_users || own.level < FormatLevel::kContinuity) return;
+  auto sites = from.Run(Try(CompareUsers(from.site())));
+  if (!sites.ok()) return;
+  std::erase_if(*sites, [&](const UserComparison& other) { return other.site != heir; });
+  for (const Advice& advice : AdviseOnUsers(*sites)) {
+    fmt::print(stderr, "{}\n", advice.problem);
+  }
+}
+
 class SwitchoverVerb : public Verb {
  public:
   void Declare(CLI::App& app) override {
@@ -253,6 +271,7 @@ class SwitchoverVerb : public Verb {
     const auto to = to_.Open(admin.config());
     admin.Run(to->site().Refresh());
     const Settings heir_before = to->site().settings();
+    NameUsersThatDiffer(admin, to_.name());
     int64_t paused_ms = 0;
     {
       Progress progress("switchover");

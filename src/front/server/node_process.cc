@@ -24,6 +24,7 @@
 #include "front/server/listeners.h"
 #include "front/server/memory_governor.h"
 #include "front/server/user_watch.h"
+#include "front/server/users_in_force.h"
 #include "front/web/server.h"
 #include "log/rocks/rocks_engine.h"
 #include "node/core.h"
@@ -98,7 +99,6 @@ class NodeProcess {
         ip_(std::move(ip)),
         limits_(FitToFileLimit({config.clients.max_clients, WebOptions{}.max_connections},
                                config.nodes.size())),
-        users_(config.clients.users),
         signals_(io_, SIGTERM, SIGINT),
         credentials_(MemberTlsFiles(config, node.name)),
         disk_(std::make_shared<PosixDisk>(node.data_dir)),
@@ -114,8 +114,11 @@ class NodeProcess {
     }
     network_.Listen(JoinAddress(ip_, node_.port), node_.address());
     // First, so that health checks are answered while the node waits for etcd.
+    co_await users_.Load();
     web_ = WebServer::Listen(io_, JoinAddress(ip_, node_.http_port), WebOptionsFor(), ClientTls());
-    scope_.Spawn(WatchUsers(config_.path, users_, std::bind_front(&NodeProcess::SetUsers, this)));
+    SetUsers(users_.users());
+    scope_.Spawn(WatchUsers(config_.path, config_.clients.users,
+                            std::bind_front(&UsersInForce::SetFile, &users_)));
     AwaitSignal();
     const auto backlog = [this] {
       size_t bytes = 0;
@@ -130,6 +133,7 @@ class NodeProcess {
          std::bind_front(&NodeProcess::RunAsCommand, this, std::move(recover)), IsClockSynchronized,
          PowerMeter(), std::move(promote)},
         OptionsFor(config_, node_, limits_, cache_));
+    users_.Follow(*core_);
     scope_.Spawn(VouchForBusyLoop(core_->cluster(), MemberTlsFiles(config_, node_.name)));
     scope_.Spawn(KeepAuditTrail(core_->cluster(), disk_));
     ServePeerCatchUp(core_->server(), core_->logs());
@@ -139,8 +143,7 @@ class NodeProcess {
     clients_ = RespServer::Listen(io_, JoinAddress(ip_, node_.client_port), core_->logs(),
                                   std::move(client_options), ClientTls());
     clients_->Join(fellow_ports_.emplace(core_->cluster(), core_->server()), std::nullopt);
-    // They may have changed while the node waited for etcd.
-    clients_->SetUsers(users_);
+    clients_->SetUsers(users_.users());
     branch_ports_.emplace(core_->logs(), core_->server(),
                           std::bind_front(&NodeProcess::ListenForBranch, this));
     web_->Attach(*core_, clients_->counters());
@@ -172,7 +175,7 @@ class NodeProcess {
     const Address address = branch.AddressBeside(JoinAddress(ip_, node_.client_port));
     auto server = RespServer::Listen(io_, address, logs, std::move(options), ClientTls());
     server->Join(fellow_ports_.value(), branch.number);
-    server->SetUsers(users_);
+    server->SetUsers(users_.users());
     return server;
   }
 
@@ -191,7 +194,6 @@ class NodeProcess {
   }
 
   void SetUsers(const std::vector<User>& users) {
-    users_ = users;
     if (!users.empty()) last_users_ = users;
     web_->SetUsers(users);
     for (RespServer* server : Servers()) {
@@ -226,7 +228,6 @@ class NodeProcess {
   const NodeConfig& node_;
   const std::string ip_;
   const ConnectionLimits limits_;
-  std::vector<User> users_;
   std::vector<User> last_users_;  // Since the start, the last that were not none.
   boost::asio::signal_set signals_;
   bool stopping_ = false;
@@ -243,6 +244,7 @@ class NodeProcess {
   std::unique_ptr<RespServer> clients_;
   std::optional<BranchPorts> branch_ports_;
   std::unique_ptr<WebServer> web_;
+  UsersInForce users_{config_.clients.users, disk_, std::bind_front(&NodeProcess::SetUsers, this)};
   Scope scope_;
 };
 

@@ -11,6 +11,7 @@
 #include "front/status/fence_report.h"
 #include "front/status/link_advice.h"
 #include "front/status/role_advice.h"
+#include "front/status/user_advice.h"
 #include "front/status/words.h"
 
 namespace harbor {
@@ -522,6 +523,7 @@ std::vector<Advice> Advise(const Report& report) {
   AdviseOnFounders(report, advice);
   AdviseOnRole(report, advice);
   advice.splice(advice.end(), AdviseOnWitness(report));
+  advice.splice(advice.end(), AdviseOnUsers(report.users));
   AdviseOnStripes(report, advice);
   AdviseOnNodes(report, advice);
   AdviseOnPowerCuts(report, advice);

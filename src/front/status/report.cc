@@ -508,6 +508,9 @@ Report BuildReport(const Survey& survey) {
 
   report.witness = ReportWitness(survey);
   report.unaware_heir = UnawareHeirOf(survey.view.settings);
+  for (const auto& [id, reading] : survey.readings) {
+    if (reading.status.users) report.users = *reading.status.users;
+  }
   report.complete_through_ms = CompleteThrough(report.logs);
   report.entries_per_second = SumRate(survey, &Rates::entries);
   report.cores = ReportCores(survey.view);

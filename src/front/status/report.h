@@ -213,6 +213,7 @@ struct Report {
   // The heir of a pact that was dropped by force, and that neither other site is known to have
   // ended.
   std::optional<std::string> unaware_heir;
+  std::vector<UserComparison> users;
   StripeReport stripes;
   RepairReport repair;
   StorageReport storage;

@@ -9,6 +9,7 @@
 #include "log/state/gaps.h"
 #include "mirror/wire/detour_status.h"
 #include "mirror/wire/peer_status.h"
+#include "node/messages/user_comparison.h"
 #include "storage/repair/repairer.h"
 
 namespace harbor {
@@ -83,8 +84,9 @@ struct NodeStatus {
   Added<FenceStatus> fence;
   Added<std::vector<DetourStatus>> detours;
   Added<std::vector<RelayedWatermark>> relayed;
+  Added<std::vector<UserComparison>> users;
   HARBOR_FIELDS(name, disk_bytes, free_bytes, repair, logs, disk_problem, streams, branch_logs,
-                fence, detours, relayed);
+                fence, detours, relayed, users);
 };
 
 struct GetNodeStatus {
