@@ -107,3 +107,23 @@ Written beforehand. Commits now ship before their replies, late landers get earl
 2. Is the promoted site's collapse seen at this size, and does placing by load end it?
 
 The cluster is as in [the earlier tenths](fleet-runs.md#a-tenth-of-the-size-with-shared-streams): 10 machines of 4 cores, 20 of 2, and 2 of 4 for clients.
+
+One run of 140 s each, the new build first, with six faults and no reads. DR's median host had 5% of its CPU stolen in the first run and 12% in the second, **which favours the new build.** 0.4.1 had the patch that tells its commits' times.
+
+| ms, unless stated | 0.4.1 | 843f2917 | Target |
+| --- | ---: | ---: | ---: |
+| **The worst log's exposure: p50; p99; max** | 59; 305; 506 | **38; 111; 199** | p99 100; 200 |
+| Its lag by any node: p50; p99 | 134; 599 | 70; 148 | p99 150 |
+| By its owner | 134; 599 | 98; 434 | p99 300 |
+| Worst exposure when a DR machine is lost, twice; goes silent | 450, 217; 506 | 145, 118; 134 | 200 |
+| When a primary server is killed, twice; a machine goes silent | 367, 364; 165 | 147, 160; 124 | 200 |
+| A write: p50; p99 | 53; 2,654 | 58; 244 | p99 60 |
+| Server CPU a request, µs | 96 | 97 | 55 |
+| MB/s on the link, of 25 | 12.9 | 18.6 | |
+| Opening the accounts, s | 32 | 45 | |
+| Promoted: write p99 after 10 s | 9,961 | 14,549 | 100 |
+
+1. **Exposure fell to 1.5 times its limit in the median, and by nearly two thirds at p99.** The copies take 44% more of the link, and no more CPU. The writes are as slow as before: each takes about two trips to a lander, of 26 ms.
+2. **The collapse is seen here too, and placing by load had not ended it.** Most hosts had a quarter of their time left. One rose to 56% stolen, did 7,100 of its 10,000 requests a second for the whole 30 s, and gave up no log.
+
+DR had all 34 million covered writes of the new build's runs. Those of 0.4.1 were not read back. The machines cost 21 core-hours.
