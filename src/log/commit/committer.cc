@@ -119,7 +119,7 @@ Task<> Committer::CommitReady() {
     // Committing at full width proves ownership too.
     co_await entries_.Append(std::move(chunks), std::move(runs));
     HARBOR_CHECK(entries_.last() >= last);
-    if (on_commit) on_commit(began);
+    if (on_commit) on_commit(began, Now() - start);
     commit_time_ += (std::min(Now() - start, kLongestCountedCommit) - commit_time_) / 8;
   }
   for (; count > 0; --count) {

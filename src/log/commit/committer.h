@@ -37,7 +37,7 @@ class Committer {
   void SetPace(Duration pace) { pace_ = pace; }
 
   // Called after each commit, with the proof's moment from before it began.
-  std::function<void(uint64_t began)> on_commit;
+  std::function<void(uint64_t began, Duration took)> on_commit;
 
   bool idle() const { return parts_.empty(); }
   // Where the log will end once all that was added is committed.

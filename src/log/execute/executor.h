@@ -34,6 +34,7 @@ class Executor {
   // Whether a client's write has begun, and may still get a certain answer.
   bool HasWritesUnderWay() const { return (executing_ || jobs_in_commits_ > 0) && !stall_; }
   Departures& departures() { return departures_; }
+  const CommitTick& tick() const { return tick_; }
   LogClock& clock() { return clock_; }
   const LogClock& clock() const { return clock_; }
 

@@ -69,6 +69,10 @@ class OpenLog::Served final : public ServedLog {
     return Start(open_log_->scope, ReadCaughtUp(std::move(job)));
   }
 
+  Instant TickAfter(Instant time, Duration period) const override {
+    return closed() ? Instant{} : open_log_->executor.tick().SiteTickAfter(time, period);
+  }
+
   std::shared_ptr<KeyWaiters> waiters() override {
     if (waiters_) return waiters_;
     waiters_ = std::make_shared<KeyWaiters>();
@@ -86,7 +90,9 @@ class OpenLog::Served final : public ServedLog {
   }
 
   std::optional<uint64_t> ExpectProof() override {
-    if (closed() || !open_log_->proof.CommitsOften()) return std::nullopt;
+    if (closed()) return std::nullopt;
+    const OwnershipProof& proof = open_log_->proof;
+    if (!proof.ExpectsCommitBy(kNever) && !proof.HasPatientReads()) return std::nullopt;
     if (!settings().TakesWrites() || open_log_->context.unsure.since()) return std::nullopt;
     return open_log_->proof.NextMoment();
   }

@@ -24,6 +24,8 @@ class ServedLog {
   // Runs a job that only reads, beside other jobs, on a state that has all committed before the
   // call.
   virtual Future<Position> Read(std::shared_ptr<Job> job) = 0;
+  // The next multiple of `period` on the clock by which commits begin, if it has one.
+  virtual Instant TickAfter(Instant /*time*/, Duration /*period*/) const { return {}; }
 
   // Where clients wait for its keys to change.
   virtual std::shared_ptr<KeyWaiters> waiters() = 0;
@@ -32,7 +34,7 @@ class ServedLog {
   virtual Position committed() const = 0;
   // The last committed position, linearizably.
   virtual Task<Position> ConfirmLast() = 0;
-  // For a caller that will wait anyway. If a commit is likely to prove ownership meanwhile, this
+  // For a caller that will wait anyway. If ownership is likely to be proved meanwhile, this
   // names the present moment, and `committed` is confirmed once IsProvedAfter says so.
   virtual std::optional<uint64_t> ExpectProof() { return std::nullopt; }
   virtual bool IsProvedAfter(uint64_t /*moment*/) const { return false; }
