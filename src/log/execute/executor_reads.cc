@@ -72,7 +72,7 @@ Task<std::optional<Position>> Executor::ReadIn(Credit& line, std::shared_ptr<Job
   const uint64_t arrived = proof_.NextMoment();
   const Instant ask_at = Now() + kLongestWaitForCommit;
   if (job->is_patient) proof_.NotePatientRead();
-  co_await proof_.Prove();
+  if (!job->is_patient || !proof_.ExpectsCommitBy(ask_at)) co_await proof_.Prove();
   // A read may take a thread. Logs have their own lines, so one that cannot read holds up no other.
   line.SetLimit(std::max(kLeastReadsAtOnce, kNodeReadsAtOnce / context_.node->logs));
   Credit::Loan reading_now = co_await line.Take();
