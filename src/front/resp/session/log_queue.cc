@@ -265,7 +265,7 @@ bool LogQueue::LaunchFirst() {
       return true;
     }
     if (!FindLog()) return !holding_;
-
+    if (Gathers(work)) return false;
     if (!halt_ || *halt_) halt_ = std::make_shared<std::atomic<bool>>(false);
   } else if (flying_.front().reading || flying_.size() == kMaxFlights || *halt_ ||
              !work.refusal.empty()) {
@@ -336,7 +336,7 @@ void LogQueue::Send(Work& work) {
   }
   auto job = std::make_shared<RequestJob>(std::move(plan), node_.jobs, halt_);
   job->kept_until = kept_until_;
-  job->is_patient = node_.read_pacer.Gathers(Now());
+  job->is_patient = work.gathers_until != Instant{};
   if (work.submits()) wrote_at_ = Now();
   Flight& flight =
       flying_.emplace_back(Flight{std::move(work), job, reading, std::move(confirmation)});
