@@ -12,7 +12,7 @@ A study listed 29 of them. This is their state on the day that their fixes lande
 | A standby is read short while its source knows better. | [Fixed](doubts.md#arrears). | It gives errors instead, [also once that source has died](bugs/standby-that-was-told-of-a-loss-is-promoted.md). |
 | Emptied nodes found a cluster beside absent data. | [Fixed](bugs/recover-chooses-between-two-clusters.md). | |
 | A site that is put back serves its past. | A limit with nothing in reach. [Twin owners](bugs/former-owner-moves-its-twins-pointer.md) and [a slow link](bugs/slow-link-delays-a-late-witness.md) are fixed. | **Open** where a round trip of 2 s lets no connection be made\*, after `recover --force`\*, and beside a later receiver\*. |
-| `SCAN` misses keys after a log moves. | [Fixed](scans-repeat.md). | **Open** if nodes exchange addresses. A slot map over an hour old is outside the promise. |
+| `SCAN` misses keys after a log moves. | [Fixed](scans-repeat.md). | A slot map over an hour old is outside the promise. |
 | A peer that never heard of its pause is promoted without a warning. | Fixed with a witness. | A limit without one. |
 | A resent command counts twice. | A limit. | |
 | `recover` misses a disk that is emptied while it runs. | [Fixed](bugs/recover-misses-a-disk-emptied-meanwhile.md). | |
@@ -46,7 +46,7 @@ Testers found new bugs in several of the larger fixes within the hour, so more r
 | An export that 0.4.1 wrote during an unmeasured outage can replay a deadline early.\* | [Found by a tester](testing-time-and-scans-0.5.0.md). |
 | Catch-up after a 2 s cut of a tight link took 12, 14 and 16 s on real TCP, where the link needs 7.4. | The aim is 1.25 times. The machine was crowded. |
 | On real TCP, no connection is made at a round trip of 2 s or more.\* | Three fixed times in `tls_channel.cc` must grow together. |
-| `SCAN` fails while etcd is down, and before finalizing for an hour after a start or a move. | 0.4.1 answered in both cases, but could miss keys. |
+| Before finalizing, `SCAN` fails for an hour after a start or a move. | 0.4.1 answered, but could miss keys. |
 | etcd keeps an empty key for each log and past owner. | Nothing deletes it. |
 
 ## Not checked, and not done

@@ -37,7 +37,6 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 [No server could notice these.](../proofs-0.5.0.md)
 
 - [A clone of a standby confirms what the original lacks](a-clone-confirms-for-the-original.md)
-- [`SCAN` missed the keys of a node whose address another had taken (partly open)](scan-misses-a-node-whose-address-was-taken.md)
 - [A command that is sent again counts twice](resent-command-counts-twice.md)
 - [A wait in a later packet can confirm before its unawaited write](wait-in-a-later-packet-misses-its-write.md)
 
@@ -277,6 +276,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 
 ## Others
 
+- [`SCAN` missed the keys of a node whose address another had taken](scan-misses-a-node-whose-address-was-taken.md)
 - [A closed client with commands behind its `BLPOP` took a later element](closed-client-takes-an-element.md)
 - [`accept-loss --empty` needed two runs](accept-loss-needed-two-runs.md)
 - [A short dip disarmed the wait for the power cut that followed it](dip-disarms-the-wait-for-a-power-cut.md)

@@ -173,9 +173,7 @@ void RequireOwnSite(const Client& client) {
 Task<std::vector<LogId>> LogsToScan(const Node& node) {
   if (!node.scan_help.shown_here) Reject("CLUSTERDOWN this node is starting");
   auto shown = co_await Try(node.scan_help.shown_here());
-  if (!shown.ok()) {
-    Reject("CLUSTERDOWN SCAN needs etcd, to learn which logs this node has had; use HARBOR.SCAN");
-  }
+  if (!shown.ok()) Reject("CLUSTERDOWN {}", shown.error().what());
   std::vector<LogId> logs;
   for (uint32_t log = shown->size(); log-- > 0;) {
     const Truth was_here = (*shown)[log];
