@@ -41,7 +41,6 @@ Testers found new bugs in several of the larger fixes within the hour, so more r
 
 | What | State |
 | --- | --- |
-| A primary that is put back whole to a time without a pact serves after a fenced promotion.\* | The guarantee now excludes this. That is a limit only if the snapshot records no witness. Otherwise such a site could wait for the witness or its heir at a cold start, which was not tried. |
 | `witness remove --force` leaves the old pact grantable, and a `promote` that is killed in its wait leaves no site serving. | [Both are fixed](failover.md). |
 | An export that 0.4.1 wrote during an unmeasured outage can replay a deadline early.\* | [Found by a tester](testing-time-and-scans-0.5.0.md). |
 | Catch-up after a 2 s cut of a tight link took 12, 14 and 16 s on real TCP, where the link needs 7.4. | The aim is 1.25 times. The machine was crowded. |
@@ -54,7 +53,6 @@ Testers found new bugs in several of the larger fixes within the hour, so more r
 - **Nothing was measured for speed.** Shipping's window, the detours, the witness and the claimant's key all landed without a benchmark, so the next comparison with 0.4.1 must look for their cost.
 - No tester who did not write them has run the shared window, the detours, the slow first question, the check of 0.1.0's tables, or the refusal to promote a standby that was told of its loss. The first two were read.
 - These changes have no model: the trimmer's skipped checkpoint, a stopping lander's last commit, the claimant's key, and the floor's rules for promotions and reigns.
-- `Cluster::unstored_word` is dead code.
 - The hangs of small `3x` sites, full disks, streams below full width, old peers and reseeds were not started.
 - The invented words are not renamed, `log_host.cc` is not split, rollbacks have no one interface, and the Redis client is still in the benchmark's folder.
 

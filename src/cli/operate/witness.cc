@@ -66,7 +66,8 @@ Task<bool> HasStoredWitness(Site& site, std::string name) {
 }  // namespace
 
 Task<> EndAnyPact(Site& site) {
-  if (!site.settings().pact) co_return;
+  // A primary that has just started may have a pact that it has forgotten.
+  if (!site.settings().witness) co_return;
   const auto left = co_await Try(FirstAnswer(site, LeavePact{}, kLeaveCall));
   if (!left.ok()) {
     Fail(Fault::kUnavailable,
@@ -112,6 +113,7 @@ WitnessEntry WitnessAfter(Site& site, const WitnessChange& change) {
 Task<std::vector<std::string>> SetWitness(Site& site, WitnessChange change) {
   co_await site.RefreshToChange();
   const WitnessEntry entry = WitnessAfter(site, change);
+  if (site.settings().witness != entry) co_await EndAnyPact(site);
   const auto set = [&entry](Settings& settings) {
     RequirePrimary(settings);
     settings.witness = entry;
@@ -130,6 +132,7 @@ Task<bool> RemoveWitness(Site& site, bool force) {
   co_await site.RefreshToChange();
   RequirePrimary(site.settings());
   if (!site.settings().witness) Fail(Fault::kNotFound, "{} has no witness", site.name());
+  if (!force) co_await EndAnyPact(site);
   const bool breaks_pact = force && !(co_await Try(EndAnyPact(site))).ok();
   const auto remove = [breaks_pact](Settings& settings) {
     RequirePrimary(settings);

@@ -23,8 +23,13 @@ const PeerEvidence* FindEvidence(const DirectoryState& state, std::string_view p
 // Whether clients must be refused, since a standby may have been promoted. Heartbeats go on.
 bool LacksLease(OpenLog& open_log) {
   LogContext& context = open_log.context;
-  const Pact* pact = PactToObey(open_log.state().settings, context.cluster.settings());
-  return pact != nullptr && context.cluster.lease().Left(pact->number) == Duration{} &&
+  const Settings& bound = open_log.state().settings;
+  const PactLease& lease = context.cluster.lease();
+  const Pact* pact = PactToObey(bound, context.cluster.settings());
+  if (lease.presumed() && bound.witness) {
+    return lease.Left((pact != nullptr ? *pact : *lease.presumed()).number) == Duration{};
+  }
+  return pact != nullptr && lease.Left(pact->number) == Duration{} &&
          context.first_lease.Left(pact->number) == Duration{};
 }
 

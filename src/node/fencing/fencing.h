@@ -4,6 +4,7 @@
 #include "node/fencing/heir_desk.h"
 #include "node/fencing/lease_keeper.h"
 #include "node/fencing/pact_keeper.h"
+#include "node/fencing/start_check.h"
 
 namespace harbor {
 
@@ -11,7 +12,10 @@ namespace harbor {
 class Fencing {
  public:
   Fencing(Cluster& cluster, RpcServer& server, PromoteUnattended promote)
-      : lease_(cluster, server), pacts_(cluster, server), failover_(cluster, std::move(promote)) {
+      : start_(cluster, server),
+        lease_(cluster, server),
+        pacts_(cluster, server),
+        failover_(cluster, std::move(promote)) {
     ServeAsHeir(server, cluster);
   }
 
@@ -22,6 +26,7 @@ class Fencing {
   }
 
  private:
+  StartCheck start_;
   LeaseKeeper lease_;
   PactKeeper pacts_;
   FailoverKeeper failover_;

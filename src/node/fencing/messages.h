@@ -78,6 +78,26 @@ struct AskWitness {
   HARBOR_FIELDS(latest, leader, is_primary, claim, force, forecast);
 };
 
+// From a primary that is in doubt. See start_check.h. Yields whether that clears it.
+struct CheckStart {
+  static constexpr std::string_view kMethod = "mirror.check_start";
+  using Reply = bool;
+
+  Reign reign;
+  std::optional<Ruling> pact;  // The one in its settings.
+  HARBOR_FIELDS(reign, pact);
+};
+
+// Tells that process of the witness that a cleared primary has no pact with an earlier one.
+struct NoteNoPact {
+  static constexpr std::string_view kMethod = "mirror.no_pact";
+  using Reply = Empty;
+
+  Reign reign;
+  uint64_t witness_run = 0;
+  HARBOR_FIELDS(reign, witness_run);
+};
+
 // Has a node pass the question on, since an operator's machine may not reach the witness.
 struct ConsultWitness {
   static constexpr std::string_view kMethod = "node.consult_witness";

@@ -6,12 +6,14 @@
 #include "core/runtime/promise.h"
 #include "mirror/sites/reign_news.h"
 #include "mirror/wire/own_settings.h"
+#include "node/fencing/start_check.h"
 #include "node/messages/log_messages.h"
 
 namespace harbor {
 namespace {
 
 constexpr Duration kStepInterval = 1s;
+constexpr Duration kLongestWaitForClearing = 2s;
 constexpr Duration kSteadyPact = 10min;
 
 template <class T>
@@ -103,6 +105,7 @@ Task<PactLedger> PactKeeper::SwapNews(Settings own) {
   const ReignNews news = NewsOf(own);
   const auto [ledger, hears_primary, forecast] = co_await CallWitness(
       cluster_.network(), *own.witness, AskWitness{news.latest, news.leader, own.TakesWrites()});
+  scope_.Spawn(TellIfNoPact(cluster_, ledger));
   if (ledger.latest.Supersedes(news.latest) && !cluster_.network().IsReceiver(ledger.leader)) {
     std::ignore = co_await Try(NoteReign(cluster_, ledger.latest, ledger.leader));
   }
@@ -127,6 +130,7 @@ Task<> PactKeeper::StepAsPrimary(Settings own) {
   const PactPlan plan = PlanPact(own, facts);
   charge_->obstacle = plan.obstacle;
   charge_->obstacle_is_of = RoleAndPactOf(own);
+  if (cluster_.lease().presumed() && plan.step != PactPlan::Step::kArm) co_return;
   if (plan.step == PactPlan::Step::kMake) co_await Make(own, facts.ledger.run);
   if (plan.step == PactPlan::Step::kArm) co_await Arm(own);
   if (plan.step == PactPlan::Step::kEnd) {
@@ -208,6 +212,13 @@ Task<> PactKeeper::EndBrokenPact(Settings own) {
 }
 
 Task<Empty> PactKeeper::Leave() {
+  for (const Instant give_up = Now() + kLongestWaitForClearing; cluster_.lease().presumed();) {
+    if (co_await cluster_.changed().Wait(give_up)) continue;
+    Fail(
+        Fault::kUnavailable,
+        "all its nodes have restarted, and the witness has yet to confirm that they have forgotten "
+        "no pact");
+  }
   co_await cluster_.Commit({.get = {SettingsKey()}});
   if (cluster_.settings().pact) co_await End(cluster_.settings(), true, true);
   co_return {};

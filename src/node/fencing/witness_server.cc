@@ -26,6 +26,13 @@ WitnessServer::WitnessServer(Network& network) : network_(network) {
     spdlog::info("pact {} has ended", request.pact.number.version);
     return Ready(Empty{});
   });
+  server_.Handle<CheckStart>([this](const CheckStart& check) {
+    return Ready(HistoryOf(check.reign, "", true).ledger.CheckStart(check.reign, check.pact));
+  });
+  server_.Handle<NoteNoPact>([this](const NoteNoPact& note) {
+    if (note.witness_run == run_) HistoryOf(note.reign, "", true).ledger.NoteKnown(note.reign);
+    return Ready(Empty{});
+  });
   server_.Handle<AskWitness>([this](const AskWitness& request) { return Ready(Answer(request)); });
   network_.Serve(&server_);
 }

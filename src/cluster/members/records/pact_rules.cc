@@ -1,11 +1,11 @@
 #include "cluster/members/records/pact_rules.h"
 
+#include <algorithm>
+
 namespace harbor {
 namespace {
 
-Reign OwnReign(const Settings& primary) {
-  return {primary.founder(), primary.era, primary.followed.stamp};
-}
+constexpr size_t kMostKnownReigns = 16;
 
 const Peer* FindHeir(const Settings& primary) {
   return primary.FindPeer(primary.witness->HeirOf(primary.name));
@@ -19,6 +19,10 @@ void Raise(std::optional<Ruling>& mark, const Ruling& pact) {
 
 bool Reaches(const std::optional<Ruling>& mark, const Ruling& pact) {
   return mark && (*mark == pact || mark->IsAfter(pact));
+}
+
+Reign OwnReign(const Settings& primary) {
+  return {primary.founder(), primary.era, primary.followed.stamp};
 }
 
 std::string WhyNoPact(const Settings& primary) {
@@ -37,6 +41,13 @@ Pact NextPact(const Settings& primary, uint64_t witness_run) {
   return {.number = {OwnReign(primary), primary.generation, primary.version + 1},
           .heir = FindHeir(primary)->id,
           .witness_run = witness_run,
+          .lease_ms = kLeaseLength / 1ms};
+}
+
+Pact PresumedPact(const Settings& primary) {
+  const Peer* heir = FindHeir(primary);
+  return {.number = {OwnReign(primary)},
+          .heir = heir != nullptr ? heir->id : ClusterId{},
           .lease_ms = kLeaseLength / 1ms};
 }
 
@@ -94,6 +105,20 @@ void PactLedger::Renew(const Pact& pact) const {
 void PactLedger::Arm(const Pact& pact) {
   Renew(pact);
   if (!armed || pact.number.IsAfter(armed->number)) armed = pact;
+  NoteKnown(pact.number.reign);
+}
+
+bool PactLedger::Knows(const Reign& reign) const { return std::ranges::count(known, reign) > 0; }
+
+void PactLedger::NoteKnown(const Reign& reign) {
+  if (Knows(reign)) return;
+  if (known.size() == kMostKnownReigns) known.erase(known.begin());
+  known.push_back(reign);
+}
+
+bool PactLedger::CheckStart(const Reign& reign, const std::optional<Ruling>& own) {
+  if (armed && armed->number.reign == reign && armed->number != own) Raise(ended, armed->number);
+  return Knows(reign) && !Reaches(granted, Ruling{reign});
 }
 
 void PactLedger::End(const Pact& pact) {

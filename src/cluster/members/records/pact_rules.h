@@ -31,10 +31,14 @@ bool Reaches(const std::optional<Ruling>& mark, const Ruling& pact);
 
 // The primary's side.
 
+Reign OwnReign(const Settings& primary);
 // Why these settings allow no pact, whoever answers, or nothing.
 std::string WhyNoPact(const Settings& primary);
 // The pact that the next version of these settings would hold. They must allow one.
 Pact NextPact(const Settings& primary, uint64_t witness_run);
+// Stands for any that a primary with a witness may have forgotten. Only its heir renews it, and it
+// has none if that is no peer.
+Pact PresumedPact(const Settings& primary);
 // Null if a log that has bound `bound` needs no lease, given the latest that its node knows.
 const Pact* PactToObey(const Settings& bound, const Settings& latest);
 // Whether a change may be made only after the pact has ended.
@@ -64,13 +68,20 @@ struct PactLedger {
   std::optional<Ruling> granted;
   Reign latest;        // That any site has told of.
   std::string leader;  // Of that reign, if known.
+  // The last few that had no pact left with an earlier process, so that this one knows their
+  // grants.
+  std::vector<Reign> known;
 
   void Renew(const Pact& pact) const;
   void Arm(const Pact& pact);
   void End(const Pact& pact);
   bool Grant(const Pact& pact);  // Yields whether it may.
   void Hear(const Reign& reign, const std::string& its_leader);
-  HARBOR_FIELDS(run, armed, ended, granted, latest, leader);
+  bool Knows(const Reign& reign) const;
+  void NoteKnown(const Reign& reign);
+  // Ends any pact of that reign but `own`. Yields whether no other can have crowned the heir.
+  bool CheckStart(const Reign& reign, const std::optional<Ruling>& own);
+  HARBOR_FIELDS(run, armed, ended, granted, latest, leader, known);
 };
 
 // Why a promotion of this cluster could not fence the primary with the ledger's armed pact, or
