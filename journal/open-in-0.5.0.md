@@ -20,7 +20,7 @@ A study listed 29 of them. This is their state on the day that their fixes lande
 | Before finalizing, a restore shows half a collection, idle times omit outages, and an export omits its filter. | Fixed by the floor. | An old copy may say that its filter is unknown. |
 | Backups of 0.4.0 restore a filtered mix, a fork that was given up, or a lost time. | [Refused by name](old-data-in-doubt.md). | **Open**\* if the standby that gave the base was narrowed and promoted between two runs of 0.4.0. |
 | `replay` tears a trimmed transaction of an export of 0.4.0. | [Fixed](bugs/replay-of-rows-tears-a-transaction.md). | |
-| `HARBOR.LOG` without a token reads across a fork. | [Fixed](bugs/import-follows-across-a-fork.md). | **Open**\* on a standby, for a loss of its source that no remembered term names. |
+| `HARBOR.LOG` without a token reads across a fork. | [Fixed](bugs/import-follows-across-a-fork.md). | |
 | Keys are late after slow clocks or promotions. | Narrowed. A limit if all clocks in reach fall behind. | **Open**: [a message's delay for each promotion](bugs/promotions-make-keys-late.md), and clocks of etcd or a witness that are not asked\*. |
 | A backup restores a receiver's drill. | [Narrowed](bugs/rejoined-receiver-ends-its-backup.md). | **Open** if the peer lost its right after the agent's last run, or 0.4.1 stored the drill\*. |
 | A cutover closes a replaced primary, or its source reopens. | [Refused](bugs/cutover-closes-a-replaced-primary.md) without the operator's word. | |
