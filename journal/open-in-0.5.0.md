@@ -30,7 +30,7 @@ A study listed 29 of them. This is their state on the day that their fixes lande
 | A hostile receiver stops a log. | **Open.** | [Four designs](bugs/a-receiver-stops-a-log.md) need a model first. |
 | More than m disks lose a log's end without a trace. | A limit. | |
 | A clone at the original's addresses confirms writes. | A limit. | |
-| A backup without its newest round passes for an older one. | A limit. | **Open**\* in a bucket that keeps versions. |
+| A backup without its newest round passes for an older one. | [Fixed](bugs/deleted-round-passes-in-a-bucket-with-versions.md) in a bucket that keeps versions. | A limit in any other store. |
 | A node changes racks, and all copies are briefly in one. | [Fixed](bugs/rebuild-misses-a-change-of-domain.md). | |
 | A crash forgets damage that was just found. | [Fixed](bugs/damage-is-forgotten-when-its-log-moves.md). | A crash before the holder's check still does. The next read or scrub finds it. |
 | A lone etcd misses damage to an old revision. | [Fixed](bugs/lone-etcd-misses-a-damaged-revision.md). | |

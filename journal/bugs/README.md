@@ -252,6 +252,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 
 ## 14. Knowing nothing was taken for knowing of nothing
 
+- [A deleted round went unnoticed in a bucket that keeps versions](deleted-round-passes-in-a-bucket-with-versions.md)
 - [A primary that was put back forgot its pact](primary-that-was-put-back-forgets-its-pact.md)
 - [A standby that was told of its loss was promoted with no warning](standby-that-was-told-of-a-loss-is-promoted.md)
 - [Emptied nodes founded a cluster beside the data](empty-nodes-found-a-cluster-beside-the-data.md)

@@ -1,5 +1,6 @@
 #include "cli/backup/restore.h"
 
+#include "cli/backup/lost_rounds.h"
 #include "cli/backup/player.h"
 #include "cli/backup/until_failure.h"
 #include "cli/objects/sha256.h"
@@ -80,6 +81,10 @@ class Restorer {
     }
     if (begun == nullptr) RequireNew(before);
     RoleChange change(site_);
+    if (!options_.time.date_ms && !options_.time.age) {
+      const std::optional<std::string> deleted = co_await FindDeletedRound(store_, contents_);
+      if (deleted) Fail(Fault::kCorrupt, "the backup is damaged: {}", *deleted);
+    }
     FoundPoint found = co_await FindRestorePoint(store_, contents_, wish, progress_);
     if (const auto doubt = found.Doubt(); doubt && !options_.unfiltered) {
       throw Error(Fault::kRefused, *doubt);
