@@ -22,7 +22,7 @@ A study listed 29 of them. This is their state on the day that their fixes lande
 | `replay` tears a trimmed transaction of an export of 0.4.0. | [Fixed](bugs/replay-of-rows-tears-a-transaction.md). | |
 | `HARBOR.LOG` without a token reads across a fork. | [Fixed](bugs/import-follows-across-a-fork.md). | |
 | Keys are late after slow clocks or promotions. | Narrowed. A limit if all clocks in reach fall behind. | **Open**: [a message's delay for each promotion](bugs/promotions-make-keys-late.md), and clocks of etcd or a witness that are not asked\*. |
-| A backup restores a receiver's drill. | [Narrowed](bugs/rejoined-receiver-ends-its-backup.md). | **Open** if the peer lost its right after the agent's last run, or 0.4.1 stored the drill\*. |
+| A backup restores a receiver's drill. | [Narrowed](bugs/rejoined-receiver-ends-its-backup.md). | **Open** if the peer lost its right after the agent's last run and its primary is not asked or is silent, or 0.4.1 stored the drill\*. |
 | A cutover closes a replaced primary, or its source reopens. | [Refused](bugs/cutover-closes-a-replaced-primary.md) without the operator's word. | |
 | An import makes its source evict keys, or keeps deleted keys. | Refused beforehand. | **Open**\* while the import's process is stopped. |
 | Another cluster's files of 0.1.0 are served. | [Fixed for tables](bugs/recover-takes-another-clusters-directory.md). | **Open** for entries and directories, which have no checksum outside their copies. |
