@@ -7,11 +7,11 @@ A study listed 29 of them. This is their state on the day that their fixes lande
 | --- | --- | --- |
 | A cut-off old primary takes writes. | Fixed [with a witness](witness.md). | A limit without one. |
 | A wait succeeds before its write, or after a promotion dropped it. | Fixed for a wait that [names its write](waits-name-their-write.md). | A limit for a bare wait. |
-| A transaction runs where its `WATCH` is not in force. | A limit. | **Open**\* where the cluster had the watch and lost it. |
+| A transaction runs where its `WATCH` is not in force. | A limit. | **Open** where the cluster had the watch and lost it. |
 | `settle-outage` expires keys early. | Fixed: [it is gone](nobody-settles-an-outage.md). | |
 | A standby is read short while its source knows better. | [Fixed](doubts.md#arrears). | It gives errors instead, [also once that source has died](bugs/standby-that-was-told-of-a-loss-is-promoted.md). |
 | Emptied nodes found a cluster beside absent data. | [Fixed](bugs/recover-chooses-between-two-clusters.md). | |
-| A site that is put back serves its past. | A limit with nothing in reach. [Twin owners](bugs/former-owner-moves-its-twins-pointer.md) and [a slow link](bugs/slow-link-delays-a-late-witness.md) are fixed. | **Open** where a round trip of 2 s lets no connection be made\*, after `recover --force`\*, and beside a later receiver\*. |
+| A site that is put back serves its past. | A limit with nothing in reach. [Twin owners](bugs/former-owner-moves-its-twins-pointer.md) and [a slow link](bugs/slow-link-delays-a-late-witness.md) are fixed. | **Open** where a round trip of 2 s lets no connection be made\*, after `recover --force`, and beside a later receiver. |
 | `SCAN` misses keys after a log moves. | [Fixed](scans-repeat.md). | A slot map over an hour old is outside the promise. |
 | A peer that never heard of its pause is promoted without a warning. | Fixed with a witness. | A limit without one. |
 | A resent command counts twice. | A limit. | |
@@ -27,7 +27,7 @@ A study listed 29 of them. This is their state on the day that their fixes lande
 | An import makes its source evict keys, or keeps deleted keys. | Refused beforehand. | **Open**\* while the import's process is stopped. |
 | Another cluster's files of 0.1.0 are served. | [Fixed for tables](bugs/recover-takes-another-clusters-directory.md). | **Open** for entries and directories, which have no checksum outside their copies. |
 | A peer ships in another's name. | [Fixed](bugs/a-peer-can-answer-for-another.md). | |
-| A hostile receiver stops a log. | **Open.** | [Four designs](bugs/a-receiver-stops-a-log.md) need a model first. |
+| A hostile receiver stops a log. | **Open.** | [Five designs](bugs/a-receiver-stops-a-log.md) were weighed, and none is modelled or built. |
 | More than m disks lose a log's end without a trace. | A limit. | |
 | A clone at the original's addresses confirms writes. | A limit. | |
 | A backup without its newest round passes for an older one. | [Fixed](bugs/deleted-round-passes-in-a-bucket-with-versions.md) in a bucket that keeps versions. | A limit in any other store. |
@@ -51,7 +51,7 @@ Testers found new bugs in several of the larger fixes within the hour, so more r
 ## Not checked, and not done
 
 - **Nothing was measured for speed.** Shipping's window, the detours, the witness and the claimant's key all landed without a benchmark, so the next comparison with 0.4.1 must look for their cost.
-- No tester who did not write them has run the shared window, the detours, the slow first question, the check of 0.1.0's tables, or the refusal to promote a standby that was told of its loss. The first two were read.
+- No tester who did not write them has run the shared window, the detours, the slow first question, the check of 0.1.0's tables, the refusal to promote a standby that was told of its loss, the check of a primary's start, or `SCAN` without etcd. The first two were read.
 - These changes have no model: the trimmer's skipped checkpoint, a stopping lander's last commit, the claimant's key, and the floor's rules for promotions and reigns.
 - The hangs of small `3x` sites, full disks, streams below full width, old peers and reseeds were not started.
 - The invented words are not renamed, `log_host.cc` is not split, rollbacks have no one interface, and the Redis client is still in the benchmark's folder.

@@ -23,7 +23,7 @@ The core of all ten stands, and is now in [the guarantees](../docs/concepts/guar
 
 ## What they do not cover
 
-None of these has a test of its own yet. The first three were already in their bugs' pages, and the last two were only reasoned.
+The first three were already in their bugs' pages, and have tests that are expected to fail. The fourth is fixed, and the last was only reasoned.
 
 | Case | What differs | An idea |
 | --- | --- | --- |

@@ -252,9 +252,6 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 
 ## 14. Knowing nothing was taken for knowing of nothing
 
-- [A deleted round went unnoticed in a bucket that keeps versions](deleted-round-passes-in-a-bucket-with-versions.md)
-- [A primary that was put back forgot its pact](primary-that-was-put-back-forgets-its-pact.md)
-- [A standby that was told of its loss was promoted with no warning](standby-that-was-told-of-a-loss-is-promoted.md)
 - [Emptied nodes founded a cluster beside the data](empty-nodes-found-a-cluster-beside-the-data.md)
 - [A forced `recover` forgot a loss that was known](forced-recover-forgets-a-known-loss.md)
 - [A log served its old state while its true holders were off](old-state-is-served-while-its-holders-are-off.md)
@@ -278,7 +275,6 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 
 ## Others
 
-- [`SCAN` missed the keys of a node whose address another had taken](scan-misses-a-node-whose-address-was-taken.md)
 - [A closed client with commands behind its `BLPOP` took a later element](closed-client-takes-an-element.md)
 - [`accept-loss --empty` needed two runs](accept-loss-needed-two-runs.md)
 - [A short dip disarmed the wait for the power cut that followed it](dip-disarms-the-wait-for-a-power-cut.md)
@@ -775,6 +771,10 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 
 ## Fixed since 0.4.1
 
+- [`SCAN` missed the keys of a node whose address another had taken](scan-misses-a-node-whose-address-was-taken.md)
+- [A deleted round went unnoticed in a bucket that keeps versions](deleted-round-passes-in-a-bucket-with-versions.md)
+- [A primary that was put back forgot its pact](primary-that-was-put-back-forgets-its-pact.md)
+- [A standby that was told of its loss was promoted with no warning](standby-that-was-told-of-a-loss-is-promoted.md)
 - [`replay` let the wall clocks expire a key early](replay-dates-a-deadline-across-an-outage.md)
 - [A reader of a dropped branch's log went on in the next branch's](log-reader-goes-on-in-the-next-branch.md)
 - [A chain that began at the floor hid a loss of 0.4.0](chain-at-the-floor-hides-a-loss.md)
