@@ -114,9 +114,6 @@ void AddMirror(Rows& rows, MirrorOptions& mirror, bool& landing) {
   rows.Switch(
       "landing", landing,
       "On a standby, small batches of many logs share stripes, and wait for no log's owner.");
-  rows.Switch("lander_ships", mirror.lander_ships, "A primary's landers ship what they commit.");
-  rows.Switch("lander_rescues", mirror.lander_rescues,
-              "Logs ship in rounds, and a primary's landers ship what an owner is late with.");
   rows.Time("batch_interval", mirror.batch_interval, 0s, 10s,
             "Between batches, where logs ship in rounds: on a full link, or under a rate limit.");
   rows.Size("batch_size", mirror.batch_bytes, 1 * kKiB, 8 * kMiB,

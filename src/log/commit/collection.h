@@ -4,7 +4,6 @@
 // What passes between a log's owner and the owners of its landing streams, the landers.
 
 #include "cluster/members/site/cluster.h"
-#include "log/commit/waybill.h"
 #include "log/format/chunk.h"
 #include "log/format/grant.h"
 
@@ -25,8 +24,7 @@ struct NewPiece {
   TermId term{};  // As its grant has it.
   bool has_effects = false;
   Position stored = 0;  // The stream may free the grant's pieces through here.
-  Added<std::vector<Waybill>> waybills;
-  HARBOR_FIELDS(piece, term, has_effects, stored, waybills);
+  HARBOR_FIELDS(piece, term, has_effects, stored);
 };
 
 struct Appended {

@@ -36,14 +36,6 @@ void LogEntries::SetLandingPath(LandingPath* path) {
   landing_path_ = path;
 }
 
-Task<> LogEntries::AwaitBilled(Instant deadline) {
-  for (const Position billed = waybills_.billed(); last() < billed;) {
-    if (!co_await grew_.Wait(deadline)) {
-      Fail(Fault::kUnavailable, "a write that a peer may have cannot be committed yet");
-    }
-  }
-}
-
 Task<> LogEntries::Append(std::vector<Chunk> chunks, std::vector<RunPtr> runs) {
   HARBOR_CHECK(!runs.empty() && chunks.size() == runs.size());
   const Position batch_last = runs.back()->last;

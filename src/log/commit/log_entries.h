@@ -2,7 +2,6 @@
 
 #include "log/commit/landing_path.h"
 #include "log/commit/log_writer.h"
-#include "log/commit/waybills.h"
 
 namespace harbor {
 
@@ -22,10 +21,6 @@ class LogEntries {
   Position stored() const { return StoredEnd(directory_, writer_).position; }
   // Notified after each commit.
   Signal& grew() { return grew_; }
-
-  Waybills& waybills() { return waybills_; }
-  // Returns once the log shows all that a peer may have now. Throws kUnavailable at the deadline.
-  Task<> AwaitBilled(Instant deadline);
 
   // Null for none. It must be taken away before it is destroyed, and no other is set meanwhile.
   void SetLandingPath(LandingPath* path);
@@ -102,7 +97,6 @@ class LogEntries {
   Directory& directory_;
   LogWriter* const writer_;  // Null if the log is read-only.
   LandingPath* landing_path_ = nullptr;
-  Waybills waybills_;
   std::deque<Recent> recent_;  // With no gap.
   Applied shown_;
   std::deque<Unpacked> unstored_;  // They follow the stored entries, and those being stored.

@@ -10,7 +10,6 @@ namespace {
 
 // etcd takes requests of 1.5 MiB, and a takeover may add the last stripes.
 constexpr size_t kMostLandedBytesInEtcd = 512 * kKiB;
-constexpr Duration kLongestWaitForBilled = 1s;
 
 const PeerEvidence* FindEvidence(const DirectoryState& state, std::string_view peer) {
   const Peer* entry = state.settings.FindPeer(peer);
@@ -207,7 +206,6 @@ class OpenLog::Served final : public ServedLog {
 
   Task<Position> ReadCaughtUp(std::shared_ptr<Job> job) {
     RequireNotOutranked();
-    co_await open_log_->entries.AwaitBilled(Now() + kLongestWaitForBilled);
     co_await open_log_->landed.CatchUp();
     PutOffWhileInArrears();
     if (open_log_->context.unsure.has_keys()) PutOffWhileUnsure();
@@ -255,7 +253,7 @@ OpenLog::OpenLog(LogContext& own_context, TakenOver taken, EngineFactory& engine
       served_(std::make_shared<Served>(*this)) {
   if (context.writable()) scope.Spawn(BindSettings());
   add_landed = [this](Pointer::Ends& ends) {
-    if (!state().grant.is_own() || entries.waybills().billed() > entries.last()) return;
+    if (!state().grant.is_own()) return;
     ends.grant_is_spent = entries.stored() == entries.last();
     if (ends.grant_is_spent) return;
     if (auto landed = entries.Unstored(kMostLandedBytesInEtcd)) ends.landed = std::move(*landed);
@@ -356,7 +354,6 @@ bool OpenLog::IsOutranked() const {
 }
 
 Task<Position> OpenLog::ConfirmLast() {
-  co_await entries.AwaitBilled(Now() + kLongestWaitForBilled);
   co_await landed.CatchUp();
   co_await proof.Prove();
   co_return entries.last();

@@ -67,16 +67,10 @@ Task<LandingPath::Outcome> OwnGrant::Offer(std::span<const Unpacked> batch) {
     piece.piece.raw_bytes += run->entries.size();
     piece.has_effects = piece.has_effects || HasEffects(run->entries);
   }
-  if (piece.has_effects && directory_.state().settings.level >= FormatLevel::kContinuity) {
-    auto bills = entries_.waybills().Issue(piece.piece.chunk.first, piece.piece.chunk.last);
-    if (!bills.empty()) piece.waybills = std::move(bills);
-  }
-  const bool is_billed = piece.waybills.has_value();
   context_.node->sender->SetHasManyLogs(context_.node->HasManyLogs());
   const Future<bool> landed = context_.node->sender->Send(std::move(piece), open_);
   const bool is_confirmed = co_await landed.Get();
   HARBOR_CHECK(!in_use_ || in_use_ == grant().id);
-  if (is_billed && is_confirmed) entries_.waybills().NoteTaken();
   const bool counts = in_use_ == under && !directory_.rests() && is_confirmed;
   co_return counts ? Outcome::kLanded : Outcome::kUnconfirmed;
 }
@@ -135,8 +129,6 @@ Task<> OwnGrant::Drop() {
   const auto changing = co_await changing_.Lock();
   if (!grant().is_own()) co_return;
   StopUsing();
-  // With no grant, an heir would not find a batch that a lander has shipped.
-  co_await entries_.AwaitBilled(kNever);
   co_await requests_.StoreAndDropGrant();
   HARBOR_CHECK(!grant().is_own() && !in_use_ && open_.empty());
 }

@@ -10,7 +10,7 @@ namespace harbor {
 // making or ending a grant pauses no write. testkit/model/own_grant.pml checks these rules:
 //
 //  - A receipt counts only while its grant is in use, and so in the directory.
-//  - A grant leaves the directory only once all that was shown or billed under it is stored.
+//  - A grant leaves the directory only once all that was shown under it is stored.
 //  - A stream is told to free only what is stored.
 //  - A grant is not used again at a stream that may have lost data since it was made.
 class OwnGrant final : private LandingPath {

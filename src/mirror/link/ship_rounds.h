@@ -34,7 +34,6 @@ class ShipRounds {
   Task<> Await(Waiter waiter);
   // A log ships a commit at once, so the commit's tick stands for a round.
   void Skip(Duration commit_tick) { skipped_ = Round::Of(clock_.FineSteady(), commit_tick); }
-  void Skip(Round of_commit) { skipped_ = of_commit; }
   // For a message that is sent now.
   Round Present() const {
     if (skipped_) return *skipped_;

@@ -58,11 +58,6 @@ Task<> BatchSender::Run(Terms terms) {
   window_.emplace(link_.window(), options_.window_bytes);
   confirmed_through_ = 0;
   link_is_quick_ = sink_is_quiet_ = changing_address_ = false;
-  carried_.clear();
-  Waybills& waybills = open_log_.entries.waybills();
-  waybills.Add(*this);
-  const std::unique_ptr<Issuer, std::function<void(Issuer*)>> issues(
-      this, [&waybills](Issuer* self) { waybills.Remove(*self); });
   Result<> ended = co_await Try(FirstOf(Send(), CollectReceipts(), CheckInWhileLanding(),
                                         FollowSink(), UntilProbeIsNeeded()));
   in_flight_.reset();
@@ -137,44 +132,6 @@ bool BatchSender::CommitsGatherARound() const {
                                CommitTickOfNode() >= options_.batch_interval);
 }
 
-// A peer that is filtered, limited or behind gets none.
-std::optional<Waybill> BatchSender::Issue(Position first, Position last) {
-  if (!options_.lander_ships && !options_.lander_rescues) return std::nullopt;
-  const Grant& grant = in_flight_->grant();
-  const DirectoryState& state = open_log_.state();
-  if (!in_flight_->lands() || WindowIsFull() || !terms_->filter.prefixes.empty() ||
-      peer_.bytes_per_second != 0 || grant.term != state.history.IdAt(first) ||
-      state.settings.level > terms_->sink_level ||
-      open_log_.entries.BytesAfter(terms_->next - 1) > FullBatchBytes()) {
-    return std::nullopt;
-  }
-  Waybill bill{terms_->route.to, grant.id, grant.term, grant.streams};
-  if (options_.lander_rescues) {
-    bill.owner_has_shipped = terms_->next - 1;
-  } else if (ShipsAtOnce()) {
-    carried_.push_back({first, last, {grant.id}});
-  } else {
-    return std::nullopt;
-  }
-  return bill;
-}
-
-void BatchSender::NoteTaken() {
-  if (carried_.empty() || carried_.back().first != open_log_.entries.last() + 1) return;
-  carried_.back().is_taken = true;
-}
-
-void BatchSender::NoteDelivery(const Deliveries::One& delivery) {
-  const auto found = std::ranges::lower_bound(carried_, delivery.first, {}, &Carried::first);
-  if (delivery.to != terms_->route.to || found == carried_.end() ||
-      found->first != delivery.first || found->carriage.grant != delivery.grant) {
-    return;
-  }
-  HARBOR_CHECK(found->last == delivery.last);
-  if (delivery.on_link_us) return found->carriage.on_link.Set(Duration(*delivery.on_link_us));
-  found->carriage.on_link.Set(Error(Fault::kUnavailable, "the lander could not ship it"));
-}
-
 Duration BatchSender::CommitTickOfNode() const {
   const StreamSender* sender = open_log_.context.node->sender;
   return sender != nullptr ? sender->load()->steady_period : 0s;
@@ -217,7 +174,7 @@ Task<> BatchSender::Send() {
     // Asking again now and then finds a sink that has lost entries while this log is quiet.
     if (terms_->next > last() && !co_await log.grew().WaitFor(5s) && in_flight_->size() == 0)
       co_return;
-    if (ShipsAtOnce() && !(options_.lander_rescues && in_flight_->lands())) {
+    if (ShipsAtOnce()) {
       link_.rounds().Skip(CommitTickOfNode());
     } else {
       replies.reset();
@@ -243,20 +200,7 @@ Task<> BatchSender::Send() {
     last_sent = Now();
     const Position first = terms_->next;
     const Position term_end = history.EndOfTerm(first, last());
-    const auto carried = std::ranges::lower_bound(carried_, first, {}, &Carried::first);
-    std::optional<BatchesInFlight::Carriage> carriage;
-    if (carried != carried_.end() && carried->first == first && carried->is_taken) {
-      // It is kept only in case the lander fails, so it is not compressed.
-      carriage = carried->carriage;
-      const Position carried_last = carried->last;
-      std::vector<RunPtr> runs = co_await reader_->Read(first, kFullCommitBytes);
-      std::erase_if(runs, [=](const RunPtr& run) { return run->first > carried_last; });
-      runs.back() = Slice(runs.back(), 0, carried_last);
-      batch.chunk = PlainChunk(JoinFiltered(runs, {}));
-      raw_bytes = batch.chunk.bytes.size();
-    } else {
-      batch.chunk = co_await NextChunk(term_end, raw_bytes);
-    }
+    batch.chunk = co_await NextChunk(term_end, raw_bytes);
     // No gap, one term, and nothing that is not committed.
     HARBOR_CHECK(batch.chunk.first == first && batch.chunk.last <= term_end);
     HARBOR_CHECK(term_end <= log.last());
@@ -274,8 +218,7 @@ Task<> BatchSender::Send() {
     window_->NoteSent(raw_bytes);
     Added<RelayBase> base;
     if (in_flight_->lands()) base = relay_feed_.BaseFor(terms_->sink_level, batch.lag_ms);
-    in_flight_->Send(std::move(batch), raw_bytes, std::move(large_turn), std::move(base),
-                     std::move(carriage));
+    in_flight_->Send(std::move(batch), raw_bytes, std::move(large_turn), std::move(base));
     reader_->Advance(terms_->next);
   }
 }
@@ -291,9 +234,6 @@ Task<> BatchSender::CollectReceipts() {
     const Position held = same_history ? receipt.last : sent.last;
     terms_->next = std::max(terms_->next, held + 1);
     confirmed_through_ = held;
-    while (!carried_.empty() && carried_.front().last <= held) {
-      carried_.pop_front();
-    }
     confirmed_(held);
     const Duration round_trip = Now() - sent.at;
     NoteStage(sent.receipt ? "sink_trip" : "lander_trip", round_trip);

@@ -13,7 +13,7 @@ namespace harbor {
 constexpr Duration kLeastPatience = 2s;
 
 // Cuts a log's entries into batches for one peer, paces them, and collects their receipts.
-class BatchSender final : private Waybills::Issuer {
+class BatchSender {
  public:
   // What the shipper has agreed with the sink.
   struct Terms {
@@ -47,17 +47,6 @@ class BatchSender final : private Waybills::Issuer {
   std::optional<int64_t> LagMs(bool seeding) const;
 
  private:
-  // A batch that a lander of this site is to ship.
-  struct Carried {
-    Position first = 0;
-    Position last = 0;
-    BatchesInFlight::Carriage carriage;
-    bool is_taken = false;
-  };
-
-  std::optional<Waybill> Issue(Position first, Position last) override;
-  void NoteTaken() override;
-  void NoteDelivery(const Deliveries::One& delivery) override;
   Task<> Send();
   bool ShipsAtOnce() const;
   bool CommitsGatherARound() const;
@@ -97,7 +86,6 @@ class BatchSender final : private Waybills::Issuer {
   std::optional<BacklogReader> reader_;
   std::optional<LinkWindow::Share> window_;
   std::optional<BatchesInFlight> in_flight_;
-  std::deque<Carried> carried_;  // Without a receipt, in order.
   Position confirmed_through_ = 0;
   bool landed_ = false;         // Since the last check-in.
   bool sink_is_quiet_ = false;  // The last check-in failed.

@@ -14,7 +14,6 @@ constexpr Duration kLongestBurst = 250ms;
 constexpr Duration kStayWithSink = 500ms;
 // The receipts of the node's other logs refill the budget for copies.
 constexpr Duration kBudgetInterval = 20ms;
-constexpr Duration kLeastCarriage = 100ms;
 // Well below the conversation's patience.
 constexpr Duration kLongestCrossing = 1s;
 // For sending again if the sink moves. A larger batch is read from the log again.
@@ -23,7 +22,7 @@ constexpr size_t kMostKeptBytes = kMiB;
 }  // namespace
 
 void BatchesInFlight::Send(Batch batch, size_t raw_bytes, Credit::Loan large_turn,
-                           Added<RelayBase> base, std::optional<Carriage> carriage) {
+                           Added<RelayBase> base) {
   const Position last = batch.chunk.last;
   HARBOR_CHECK(sent_through_ < batch.chunk.first && batch.chunk.first <= last);
   sent_through_ = last;
@@ -45,9 +44,7 @@ void BatchesInFlight::Send(Batch batch, size_t raw_bytes, Credit::Loan large_tur
   flying_.back()->bytes = bytes;
   flying_.back()->base = std::move(base);
   raw_bytes_ += raw_bytes;
-  if (may_land && carriage && carriage->grant == grant_.id) {
-    scope_.Spawn(AwaitCarriage(flying_.back(), std::move(*carriage)));
-  } else if (may_land) {
+  if (may_land) {
     scope_.Spawn(LandOrSendOn(flying_.back()));
   } else {
     SendToSinkThrough(last);
@@ -86,25 +83,6 @@ Task<> BatchesInFlight::LandOrSendOn(FlyingPtr flying) {
     flying->landed = grant;
   }
   flying->landing.reset();
-  if (!HasLanded(*flying)) SendToSinkThrough(flying->sent.last);
-  answered_.Notify();
-}
-
-// That lander hedges by itself, so only its own stall or failure makes this node send a copy.
-Task<> BatchesInFlight::AwaitCarriage(FlyingPtr flying, Carriage carriage) {
-  flying->landing = carriage.grant;
-  Gather<Duration> delivery;
-  delivery.Add(0, carriage.on_link.Get());
-  auto told = co_await delivery.Next(Now() + link_.AtLeast(kLeastCarriage, 3));
-  flying->landing.reset();
-  const Batch& batch = *flying->batch;
-  if (told && told->result.ok()) {
-    flying->sent.on_link = *told->result;
-    flying->landed = carriage.grant;
-  } else if (!flying->at_sink && grant_ && batch.term.id == grant_.term &&
-             link_.landers().CanTake(batch.route.log, grant_.streams)) {
-    co_return co_await LandOrSendOn(flying);
-  }
   if (!HasLanded(*flying)) SendToSinkThrough(flying->sent.last);
   answered_.Notify();
 }

@@ -19,12 +19,6 @@ class BatchesInFlight {
     Duration on_link{};  // The round trip, less the time that the peer took to commit it.
   };
 
-  // A lander of this site has sent the batch already, under that grant.
-  struct Carriage {
-    GrantId grant;
-    Future<Duration> on_link;  // Set once the peer has confirmed it to that lander.
-  };
-
   // Every byte that the peer has answered is added to `bytes_sent`. All that is passed by reference
   // must outlive it, and `sink` and `peer` are read anew at each use.
   BatchesInFlight(Network& network, PeerLink& link, const Location& sink, const Peer& peer,
@@ -39,13 +33,11 @@ class BatchesInFlight {
 
   // The batch begins after the last one's end. There may be a gap, if the sink has those entries.
   // The caller has paid the link for one copy. Any further one waits for its own turn.
-  void Send(Batch batch, size_t raw_bytes, Credit::Loan large_turn, Added<RelayBase> base = {},
-            std::optional<Carriage> carriage = {});
+  void Send(Batch batch, size_t raw_bytes, Credit::Loan large_turn, Added<RelayBase> base = {});
   // Waits until the oldest is durable at the peer, as all before it are. Throws the sink's error.
   // One caller at a time.
   Task<Sent> TakeOldest();
 
-  const Grant& grant() const { return grant_; }
   size_t size() const { return flying_.size(); }
   size_t raw_bytes() const { return raw_bytes_; }
   const Sent* oldest() const { return flying_.empty() ? nullptr : &flying_.front()->sent; }
@@ -80,7 +72,6 @@ class BatchesInFlight {
   Duration TimeToCross() const;
   // Ends once the batch has landed, or is on its way to the sink.
   Task<> LandOrSendOn(FlyingPtr flying);
-  Task<> AwaitCarriage(FlyingPtr flying, Carriage carriage);
   void SendToSinkThrough(Position last);
   // Yields false if the batch has landed meanwhile.
   Task<bool> AwaitTurnAtSink(Flying& flying);

@@ -120,7 +120,6 @@ Task<> Shipper::Converse(Locate locate) {
   const bool is_early = heard.has_value();
   if (!is_early) heard = co_await Ask(held, {});
   const SinkState& sink = *heard;
-  co_await open_log_.entries.AwaitBilled(Now() + kLeastPatience);
   co_await YieldIfOutranked(open_log_, peer_.name, sink);
   if (sink.reign.IsForeignTo(ReignOf(open_log_))) co_await NamePredecessor(open_log_, *sink_);
   if (!sink.damage.empty()) throw DamageAtPeer(sink.damage);

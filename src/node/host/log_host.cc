@@ -526,34 +526,7 @@ Lander& LogHost::GetLander(LogId stream) {
 
 Task<Appended> LogHost::Append(AppendPieces request) {
   Lander& lander = GetLander(request.stream);
-  const NodeId owner = request.sender;
-  const Round round = request.round;
-  std::map<uint32_t, NewPiece> billed;
-  for (uint32_t place = 0; place < request.batches.size(); ++place) {
-    if (request.batches[place].waybills) billed[place] = request.batches[place];
-  }
-  Appended answer = co_await lander.Append(std::move(request));
-  bool ships = false;
-  for (const auto& [place, batch] : billed) {
-    // A lander ships a batch exactly if it confirms it.
-    if (!std::ranges::binary_search(answer.refused, place)) {
-      ships |= carrier_.Take(owner, batch, round);
-    }
-  }
-  // One turn makes the message, and the next writes it ahead of the answer.
-  if (ships) co_await NextTurn();
-  co_return answer;
-}
-
-void LogHost::Hear(const Deliveries& deliveries) {
-  for (const Deliveries::One& delivery : deliveries.batches) {
-    const auto held = held_.find(delivery.log);
-    if (held == held_.end() || !held->second.open) continue;
-    OpenLog& open_log = held->second.open->open_log;
-    if (open_log.context.claim.epoch() == delivery.owner) {
-      open_log.entries.waybills().NoteDelivery(delivery);
-    }
-  }
+  co_return co_await lander.Append(std::move(request));
 }
 
 Task<Collected> LogHost::Answer(Collect request) {

@@ -7,7 +7,6 @@
 #include "mirror/relay/receipt_copier.h"
 #include "mirror/relay/watermark_relay.h"
 #include "mirror/sites/following.h"
-#include "mirror/source/carrier.h"
 #include "node/host/comparison.h"
 #include "node/host/consent_desk.h"
 #include "node/host/loss_watch.h"
@@ -58,7 +57,6 @@ class LogHost final : public LogRouter {
   Hosted& Get(LogId log);
   Lander& GetLander(LogId stream);
   Task<Appended> Append(AppendPieces request);
-  void Hear(const Deliveries& deliveries);
   Task<Collected> Answer(Collect request);
   Task<Recalled> Answer(Recall request);
   // Whether this node holds the log, and knows it to have lost committed data.
@@ -132,8 +130,6 @@ class LogHost final : public LogRouter {
   PeerLinks links_{cluster_};
   WatermarkRelay relay_{cluster_};
   ReceiptCopier copier_{cluster_};
-  Carrier carrier_{cluster_, links_, 2 * options_.mirror.batch_interval,
-                   std::bind_front(&LogHost::Hear, this)};
   RecallDesk recalls_{cluster_, links_};
   StreamSender sender_{cluster_, std::bind_front(&LogHost::Append, this)};
   std::map<LogId, Held> held_;

@@ -125,11 +125,6 @@ Task<Empty> OnVoidGrants(LogHost& host, VoidGrants request) {
   co_return {};
 }
 
-Task<Empty> OnDeliveries(LogHost& host, Deliveries deliveries) {
-  host.Hear(deliveries);
-  co_return {};
-}
-
 Task<Empty> OnRemind(LogHost& host, Remind request) {
   host.Get(request.log).open_log.landed.Remind(request.stream);
   co_return {};
@@ -397,8 +392,6 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   server.Handle<RelayedCollect>(
       [&cluster](RelayedCollect request) { return PassToLander(cluster, std::move(request)); });
   server.Handle<VoidGrants>([&host](VoidGrants request) { return OnVoidGrants(host, request); });
-  server.Handle<Deliveries>(
-      [&host](Deliveries request) { return OnDeliveries(host, std::move(request)); });
   server.Handle<Remind>([&host](Remind request) { return OnRemind(host, request); });
   server.Handle<ScrubLog>([&host](ScrubLog request) { return OnScrub(host, request); });
   server.Handle<CheckMarkedExtent>(
