@@ -13,7 +13,7 @@ The study's prototype, on 10 + 18 nodes at 28,000 writes a second, two runs each
 | Keys that DR lacked when all primary nodes were killed at once, six runs | 28 to 405 | | 0 |
 | Write p50 on a shared real disk | 2.1, 2.5 ms | | 3.5, 5.3 |
 
-A lander that ships only a silent owner's tail gave 50 to 62 ms at almost no cost. The prototype could fork DR, so the rules were modelled first. **None of this is built yet.**
+A lander that ships only a silent owner's tail gave 50 to 62 ms at almost no cost. The prototype could fork DR, so the rules were modelled first. All three forms [were built](shipping-before-replying.md), and only the owner's was kept, which needs none of the rules for waybills.
 
 ## Who may ship: `own_grant.pml` with `WAYBILLS`
 
