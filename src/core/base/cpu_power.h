@@ -11,7 +11,8 @@ struct CpuPower {
   uint32_t quota = 0;           // The millicores that it may use, or 0 if it has no limit.
   uint32_t speed = 0;           // How often one of them can do a fixed piece of work in a second.
   uint32_t stolen_percent = 0;  // Of their time, by a hypervisor.
-  HARBOR_FIELDS(core_set, millicores, quota, speed, stolen_percent);
+  uint32_t busy_percent = 0;    // With any program, or the kernel.
+  HARBOR_FIELDS(core_set, millicores, quota, speed, stolen_percent, busy_percent);
 };
 
 }  // namespace harbor

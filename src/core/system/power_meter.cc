@@ -43,27 +43,35 @@ CpuPower PowerMeter::operator()() {
                  .millicores = 1000 * cores,
                  .quota = static_cast<uint32_t>(std::lround(1000 * CpuQuota().value_or(0))),
                  .speed = MeasureSpeed()};
-  uint64_t ticks = 0;
-  uint64_t stolen = 0;
+  int64_t ticks = 0;
+  int64_t stolen = 0;
+  int64_t busy = 0;
   std::ifstream stat("/proc/stat");
   for (std::string line; getline(stat, line) && line.starts_with("cpu");) {
     std::istringstream fields(line.substr(3));
     size_t core = 0;
     // The line of all cores together has no number.
     if (fields.peek() == ' ' || !(fields >> core) || !CPU_ISSET(core, &allowed)) continue;
-    std::array<uint64_t, 8> spent{};
-    for (uint64_t& kind : spent) {
+    std::array<int64_t, 8> spent{};
+    for (int64_t& kind : spent) {
       fields >> kind;
     }
+    const auto [user, nice, system, idle, iowait, irq, softirq, steal] = spent;
     ticks = std::accumulate(spent.begin(), spent.end(), ticks);
-    stolen += spent.back();
+    stolen += steal;
+    busy += user + nice + system + irq + softirq;
   }
-  if (core_set_ == power.core_set && ticks > ticks_ && stolen >= stolen_ticks_) {
-    power.stolen_percent = static_cast<uint32_t>(100 * (stolen - stolen_ticks_) / (ticks - ticks_));
+  if (core_set_ == power.core_set && ticks > ticks_) {
+    const auto percent = [all = ticks - ticks_](int64_t part) {
+      return static_cast<uint32_t>(std::clamp<int64_t>((100 * part + all / 2) / all, 0, 100));
+    };
+    power.stolen_percent = percent(stolen - stolen_ticks_);
+    power.busy_percent = percent(busy - busy_ticks_);
   }
   core_set_ = power.core_set;
   ticks_ = ticks;
   stolen_ticks_ = stolen;
+  busy_ticks_ = busy;
   return power;
 }
 

@@ -11,8 +11,9 @@ class PowerMeter {
 
  private:
   uint64_t core_set_ = 0;
-  uint64_t ticks_ = 0;
-  uint64_t stolen_ticks_ = 0;
+  int64_t ticks_ = 0;
+  int64_t stolen_ticks_ = 0;
+  int64_t busy_ticks_ = 0;
 };
 
 }  // namespace harbor

@@ -34,6 +34,8 @@ class LoadKeeping : public testing::Test {
 
   LoadReading Read(NodeId node) {
     LoadReading reading{Raw(node), {.millicores = 1000, .speed = speeds_[node]}};
+    reading.power.stolen_percent = std::lround(stolen_[node] * noise_(random_));
+    const int64_t cpu_before_us = cpu_us_[node];
     for (uint32_t log = 0; log < view_.settings.logs; ++log) {
       const Owner owner = view_.OwnerOf(LogId{log});
       if (owner.node != node) continue;
@@ -43,6 +45,7 @@ class LoadKeeping : public testing::Test {
       reading.logs.push_back({LogId{log}, owner.epoch, work_[log], data_bytes_});
     }
     reading.cpu_us = cpu_us_[node];
+    reading.power.busy_percent = overhead_ * (reading.cpu_us - cpu_before_us) / (kRound / 1us);
     return reading;
   }
 
@@ -78,6 +81,8 @@ class LoadKeeping : public testing::Test {
   std::array<double, 8> rates_{};
   std::map<NodeId, uint32_t> speeds_;
   std::uniform_real_distribution<> noise_{0.8, 1.2};
+  std::map<NodeId, double> stolen_;
+  uint32_t overhead_ = 100;
   uint64_t data_bytes_ = kMiB;
   size_t writes_ = 0;
 
@@ -118,7 +123,7 @@ TEST_F(LoadKeeping, AnOverloadedNodeIsRelievedWithinSecondsAndOnlyOnce) {
 }
 
 TEST_F(LoadKeeping, ASlowMachineGetsLess) {
-  rates_.fill(12'000);
+  rates_.fill(14'000);
   speeds_.begin()->second = 600;
   EXPECT_EQ(Run(1h), 1);
   EXPECT_EQ(LoadMapOf(view_).nodes.begin()->second.speed, 60);
@@ -158,6 +163,33 @@ TEST_F(LoadKeeping, ALoadThatFleesTheMovesIsChasedEverMoreSeldom) {
   Heat(LogId{0}, 30'000, 2000);
   EXPECT_GT(chase(1h), 3);
   EXPECT_LE(chase(1h), 4);
+}
+
+TEST_F(LoadKeeping, NoiseFollowsStolenTimeThatLastsAndDoesNotFlicker) {
+  const NodeId node = view_.members.begin()->first;
+  const auto noise = [&] { return LoadMapOf(view_).nodes.at(node).noise; };
+  Run(1min);
+  stolen_[node] = 30;
+  Run(2s);
+  stolen_[node] = 0;
+  Run(1min);
+  EXPECT_EQ(noise(), 0);
+  stolen_[node] = 14;
+  Run(2min);
+  EXPECT_EQ(noise(), 2);
+  stolen_[node] = 10;
+  const size_t writes = writes_;
+  Run(1h);
+  EXPECT_EQ(writes_, writes);
+}
+
+TEST_F(LoadKeeping, TheKernelsWorkForTheNodesCountsAgainstTheCores) {
+  rates_.fill(11'000);
+  Run(1min);
+  EXPECT_TRUE(ForecastLoad(view_, LoadMapOf(view_)).value().HasCores());
+  overhead_ = 200;
+  Run(1min);
+  EXPECT_FALSE(ForecastLoad(view_, LoadMapOf(view_)).value().HasCores());
 }
 
 TEST_F(LoadKeeping, ANodeThatIsDownKeepsItsCoresUntilItIsEvicted) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
-#include <ranges>
 
 namespace harbor {
 namespace {
@@ -17,6 +16,14 @@ constexpr double kStep = 1.12;
 constexpr double kLeastWeight = 20;
 constexpr double kLeastSpeed = 25;
 constexpr double kMostSpeed = 400;
+// Otherwise the few fastest machines would be every log's heir.
+constexpr double kClearlyFaster = 125;
+// The percent of stolen time from which each level of noise begins.
+constexpr std::array kNoiseBounds = {4.0, 10.0, 20.0};
+constexpr int kSamplesForNoise = 5;
+// On a machine that the nodes hardly use, and beyond this factor, the rest is other programs' work.
+constexpr double kLeastUseForOverhead = 0.1;
+constexpr double kMostOverhead = 2;
 // A commit in coded stripes calls more holders, and cold reads share fewer calls.
 constexpr double kCostOfCoding = 1.25;
 // Below this share of the cores, the logs' rates say little of what they will be.
@@ -31,11 +38,25 @@ T InSteps(double measured, T published) {
   return is_close ? published : static_cast<T>(std::llround(measured));
 }
 
-double MedianOf(const std::map<uint64_t, double>& speeds) {
-  std::vector<double> all;
-  std::ranges::copy(std::views::values(speeds), std::back_inserter(all));
+double MedianOf(std::vector<double> all) {
   std::ranges::sort(all);
-  return all.empty() ? 1 : std::max(all[all.size() / 2], 1.0);
+  return all.at(all.size() / 2);
+}
+
+uint32_t SpeedOf(double measured, uint32_t published) {
+  const bool is_a_little_faster = measured > kUsual && measured < kClearlyFaster;
+  return InSteps(is_a_little_faster && published <= kUsual
+                     ? kUsual
+                     : std::clamp(measured, kLeastSpeed, kMostSpeed),
+                 published);
+}
+
+uint8_t NoiseOf(double stolen_percent, uint8_t published) {
+  const auto level = [](double percent) {
+    return static_cast<uint8_t>(std::ranges::upper_bound(kNoiseBounds, percent) -
+                                kNoiseBounds.begin());
+  };
+  return std::clamp(published, level(stolen_percent / kStep), level(stolen_percent * kStep));
 }
 
 std::vector<uint32_t> WeightsOf(const std::vector<uint64_t>& work, std::vector<uint32_t> weights) {
@@ -63,6 +84,7 @@ void LoadSurvey::Note(NodeId id, const LoadReading& reading, Instant now) {
   if (node.at != Instant{} && now > node.at && reading.cpu_us >= node.last.cpu_us) {
     node.cpu.Add(Seconds((reading.cpu_us - node.last.cpu_us) * 1us) / Seconds(now - node.at),
                  kLoadSpan);
+    node.machine_cpu.Add(1e-5 * reading.power.busy_percent * reading.power.millicores, kLoadSpan);
     node.stolen.Add(std::min<uint32_t>(reading.power.stolen_percent, 100), kSpeedSpan);
   }
   node.last = reading;
@@ -81,7 +103,7 @@ void LoadSurvey::Note(NodeId id, const LoadReading& reading, Instant now) {
 void LoadSurvey::ForgetRates() {
   logs_.clear();
   for (auto& [id, node] : nodes_) {
-    node.cpu = {};
+    node.cpu = node.machine_cpu = {};
   }
 }
 
@@ -100,46 +122,64 @@ std::optional<PrimaryLoad> LoadSurvey::OwnLoad(const View& view) const {
   return load;
 }
 
-std::map<uint64_t, double> LoadSurvey::SpeedsOfMachines(const View& view) const {
-  std::map<uint64_t, Mean> means;
+LoadSurvey::Machines LoadSurvey::Summarize(const View& view) const {
+  Machines machines;
   for (const auto& [id, node] : nodes_) {
     const Member* member = view.Find(id);
     if (member == nullptr || member->duty == Duty::kEvicted) continue;
-    means[node.last.machine].Add(node.speed.value * (1 - node.stolen.value / 100), INT_MAX);
+    Machine& machine = machines[node.last.machine];
+    machine.millicores = node.last.power.millicores;
+    machine.speed.Add(node.speed.value * (1 - node.stolen.value / 100), INT_MAX);
+    if (!member->Alive()) continue;
+    if (node.stolen.samples >= kSamplesForNoise) machine.stolen.Add(node.stolen.value, INT_MAX);
+    machine.cpu.Add(node.machine_cpu.value, INT_MAX);
+    machine.cpu_of_nodes += node.cpu.value;
   }
-  std::map<uint64_t, double> speeds;
-  for (const auto& [machine, mean] : means) {
-    speeds[machine] = mean.value;
+  return machines;
+}
+
+std::optional<double> LoadSurvey::OverheadOf(const Machines& machines) {
+  std::vector<double> ratios;
+  for (const auto& [id, machine] : machines) {
+    if (1000 * machine.cpu_of_nodes < kLeastUseForOverhead * machine.millicores) continue;
+    ratios.push_back(std::clamp(machine.cpu.value / machine.cpu_of_nodes, 1.0, kMostOverhead));
   }
-  return speeds;
+  return 2 * ratios.size() > machines.size() ? std::optional(MedianOf(ratios)) : std::nullopt;
 }
 
 LoadMap LoadSurvey::Draw(const View& view, const LoadMap& published,
                          const std::optional<PrimaryLoad>& load) const {
-  const std::map<uint64_t, double> speeds = SpeedsOfMachines(view);
-  const double median = MedianOf(speeds);
-  LoadMap map{.weights = published.weights, .demand = published.demand};
-  std::map<uint64_t, uint32_t> machines;
+  const Machines machines = Summarize(view);
+  if (machines.empty()) return published;
+  std::vector<double> speeds;
+  double least = 0;
+  for (const auto& [id, machine] : machines) {
+    speeds.push_back(machine.speed.value);
+    least += kLeastTellingUse * machine.millicores;
+  }
+  const double median = std::max(MedianOf(speeds), 1.0);
+  LoadMap map = published;
+  map.nodes.clear();
   for (const auto& [id, member] : view.members) {
     if (member.duty == Duty::kEvicted) continue;
     const auto known = published.nodes.find(id);
     if (known != published.nodes.end()) map.nodes[id] = known->second;
     if (const auto heard = nodes_.find(id); heard != nodes_.end()) {
       const LoadReading& last = heard->second.last;
-      const double speed =
-          std::clamp(kUsual * speeds.at(last.machine) / median, kLeastSpeed, kMostSpeed);
+      const Machine& machine = machines.at(last.machine);
       NodeCores& cores = map.nodes[id];
-      cores = {last.machine, last.power.millicores, last.power.quota, InSteps(speed, cores.speed)};
-      machines[last.machine] = last.power.millicores;
+      cores = {last.machine, last.power.millicores, last.power.quota,
+               SpeedOf(kUsual * machine.speed.value / median, cores.speed), cores.noise};
+      if (machine.stolen.samples > 0) cores.noise = NoiseOf(machine.stolen.value, cores.noise);
     }
   }
-  if (!load || load->work.size() != view.log_count() || speeds.empty()) return map;
+  if (const std::optional<double> overhead = OverheadOf(machines)) {
+    map.overhead = InSteps(kUsual * *overhead, map.overhead);
+  }
+  if (!load || load->work.size() != view.log_count()) return map;
   const bool costs_more = view.settings.code.k > 1 && !load->is_coded;
   const double demand =
       1000 * static_cast<double>(load->cpu) * (costs_more ? kCostOfCoding : 1) / median;
-  const auto millicores = std::views::values(machines);
-  const double least =
-      kLeastTellingUse * std::accumulate(millicores.begin(), millicores.end(), 0.0);
   // An idle site's figure would change by a step all the time.
   if (!map.demand || std::max(demand, static_cast<double>(*map.demand)) >= least) {
     map.demand = InSteps(demand, map.demand.value_or(0));

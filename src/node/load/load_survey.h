@@ -32,6 +32,7 @@ class LoadSurvey {
     Mean speed;
     Mean stolen;
     Mean cpu;
+    Mean machine_cpu;
   };
   struct Log {
     LogWork last;
@@ -39,8 +40,17 @@ class LoadSurvey {
     Mean rate;
   };
 
-  // After what is stolen from them.
-  std::map<uint64_t, double> SpeedsOfMachines(const View& view) const;
+  struct Machine {
+    Mean speed;  // After what is stolen.
+    Mean stolen;
+    Mean cpu;
+    double cpu_of_nodes = 0;
+    uint32_t millicores = 0;
+  };
+  using Machines = std::map<uint64_t, Machine>;
+
+  Machines Summarize(const View& view) const;
+  static std::optional<double> OverheadOf(const Machines& machines);
 
   std::map<NodeId, Node> nodes_;
   std::map<LogId, Log> logs_;

@@ -6,7 +6,7 @@ namespace harbor {
 namespace {
 
 // A machine that is less busy has room for its heirs' logs too.
-constexpr uint64_t kBusyPercent = 40;
+constexpr uint64_t kBusyPercent = 50;
 // For how long moves must have been wanted, and for how long where queues are about to grow.
 constexpr Duration kLasting = 10s;
 constexpr Duration kLastingIfUrgent = 2s;
@@ -17,6 +17,20 @@ constexpr Duration kLongestRest = 15min;
 // Between changes that move nothing. Every node reads each.
 constexpr Duration kQuietGap = 1min;
 constexpr Duration kDemandGap = 10s;
+// Each may move a few landing streams.
+constexpr Duration kNoiseGap = 20s;
+
+// By machine, so that a new node gets its fellows' figure.
+template <class T>
+void CopyFigure(T NodeCores::* figure, const LoadMap& from, LoadMap& to) {
+  std::map<uint64_t, T> of_machine;
+  for (const auto& [id, cores] : from.nodes) {
+    of_machine[cores.machine] = cores.*figure;
+  }
+  for (auto& [id, cores] : to.nodes) {
+    cores.*figure = of_machine.try_emplace(cores.machine, NodeCores{}.*figure).first->second;
+  }
+}
 
 bool HasPassed(Duration time, std::optional<Instant> since, Instant now) {
   return !since || now >= *since + time;
@@ -24,30 +38,35 @@ bool HasPassed(Duration time, std::optional<Instant> since, Instant now) {
 
 }  // namespace
 
-LoadMap MapPacing::Choose(const View& view, const LoadMap& published, LoadMap fresh,
+LoadMap MapPacing::Choose(const View& view, const LoadMap& published, const LoadMap& fresh,
                           const DataBytesOf& data_bytes_of, Instant now) {
   // Which nodes share which cores is no measurement, and counts at once.
-  LoadMap held = fresh;
-  held.weights = published.weights;
-  std::map<uint64_t, uint32_t> speeds;
-  for (const auto& [id, cores] : published.nodes) {
-    speeds[cores.machine] = cores.speed;
-  }
-  for (auto& [id, cores] : held.nodes) {
-    cores.speed = speeds.try_emplace(cores.machine, kUsual).first->second;
-  }
-  const bool may_reweigh = held != fresh && !fresh.weights.empty();
-  const std::optional<Forecast> forecast = may_reweigh ? ForecastLoad(view, fresh) : std::nullopt;
-  if (!forecast) wanted_since_.reset();
-  if (forecast && MayReweigh(*forecast, data_bytes_of, now)) return fresh;
+  LoadMap map = published;
+  map.nodes = fresh.nodes;
+  CopyFigure(&NodeCores::speed, published, map);
+  CopyFigure(&NodeCores::noise, published, map);
+  const auto adopt = [&](const LoadMap& next, std::optional<Instant>& adopted_at, Duration gap) {
+    if (next == map || !HasPassed(gap, adopted_at, now)) return;
+    adopted_at = now;
+    map = next;
+  };
 
-  if (held.demand == published.demand) return held;
-  if (HasPassed(kDemandGap, demand_at_, now)) {
-    demand_at_ = now;
-  } else {
-    held.demand = published.demand;
-  }
-  return held;
+  LoadMap next = map;
+  next.demand = fresh.demand;
+  next.overhead = fresh.overhead;
+  adopt(next, demand_at_, kDemandGap);
+
+  next = map;
+  CopyFigure(&NodeCores::noise, fresh, next);
+  adopt(next, noise_at_, kNoiseGap);
+
+  next = map;
+  next.weights = fresh.weights;
+  CopyFigure(&NodeCores::speed, fresh, next);
+  const std::optional<Forecast> forecast =
+      next != map && !fresh.weights.empty() ? ForecastLoad(view, fresh) : std::nullopt;
+  if (!forecast) wanted_since_.reset();
+  return forecast && MayReweigh(*forecast, data_bytes_of, now) ? next : map;
 }
 
 bool MapPacing::MayReweigh(const Forecast& forecast, const DataBytesOf& data_bytes_of,
@@ -68,8 +87,8 @@ bool MapPacing::MayReweigh(const Forecast& forecast, const DataBytesOf& data_byt
   const Duration lasting = (is_urgent ? kLastingIfUrgent : kLasting) +
                            1s * static_cast<int64_t>(largest / kDataWarmedInASecond);
   if (!HasPassed(lasting, wanted_since_, now) || !HasPassed(rest_, moved_at_, now)) return false;
-  const bool has_been_calm = HasPassed(4 * rest_, moved_at_, now);
-  rest_ = has_been_calm ? std::max(rest_ / 2, kShortestRest) : std::min(2 * rest_, kLongestRest);
+  const bool has_been_calm = HasPassed(kLongestRest + 2 * rest_, moved_at_, now);
+  rest_ = has_been_calm ? kShortestRest : std::min(4 * rest_, kLongestRest);
   moved_at_ = reweighed_at_ = now;
   wanted_since_.reset();
   return true;

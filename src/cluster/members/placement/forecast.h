@@ -14,7 +14,7 @@ struct Forecast {
   uint64_t usable_millicores = 0;  // Of the fit nodes.
   uint64_t busiest_percent = 0;    // Of any node or machine.
   std::vector<Move> moves;         // That would even the load out.
-  uint64_t relieved_percent = 0;   // As `busiest_percent`, of those that the moves relieve.
+  uint64_t relieved_percent = 0;   // As `busiest_percent`, of those that a move clearly helps.
 
   double needed_cores() const { return static_cast<double>(needed_millicores) / 1000; }
   double usable_cores() const { return static_cast<double>(usable_millicores) / 1000; }

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cluster/members/placement/health.h"
+#include "cluster/members/records/load_map.h"
 #include "core/base/checksum.h"
 
 namespace harbor {
@@ -14,6 +15,8 @@ namespace {
 constexpr uint32_t kSendersPerStream = 16;
 // A standby's node does about half the work for a write, so it has as many more senders.
 constexpr uint32_t kSourcesPerNode = 2;
+// A move by one step might be undone by the next reading.
+constexpr int kNoiseWorthAMove = 2;
 
 LogId StreamAt(uint32_t place) { return LogId{kFirstLandingStream + place}; }
 
@@ -62,15 +65,24 @@ bool ShareMachine(const View& view, LogId stream, LogId other) {
          (one != nullptr && two != nullptr && MachineOf(*one) == MachineOf(*two));
 }
 
-// Counts streams by failure domain, machine and node.
+// Counts streams by failure domain, machine, set of cores and node.
 class Crowding {
  public:
-  using Counts = std::tuple<int&, int&, int&>;
+  using Counts = std::tuple<int&, int&, int&, int&>;
 
-  Crowding(const View& view, const FitOwners& fit) : view_(view), fit_(fit) {}
+  Crowding(const View& view, const FitOwners& fit)
+      : view_(view), fit_(fit), map_(LoadMapOf(view)) {}
 
   Counts Around(const Member& node) {
-    return {in_domain_[node.domain], on_machine_[MachineOf(node)], on_node_[node.id()]};
+    const auto cores = map_.nodes.find(node.id());
+    return {in_domain_[node.domain], on_machine_[MachineOf(node)],
+            on_cores_[cores != map_.nodes.end() ? cores->second.machine : Raw(node.id())],
+            on_node_[node.id()]};
+  }
+  // Every write of its senders waits for a lander's several wake-ups.
+  int NoiseOf(const Member& node) const {
+    const auto cores = map_.nodes.find(node.id());
+    return cores != map_.nodes.end() ? cores->second.noise : 0;
   }
   void Add(const Member& node, int streams) {
     std::apply([streams](auto&... count) { ((count += streams), ...); }, Around(node));
@@ -81,7 +93,7 @@ class Crowding {
       // Logs go to the lowest ids first, so streams go to the highest.
       for (const NodeId node : fit_.nodes() | std::views::reverse) {
         const Member* member = view_.Find(node);
-        candidates_.push_back({member, {fit_.IsSuspect(node), Around(*member)}});
+        candidates_.push_back({member, {fit_.IsSuspect(node), Around(*member), NoiseOf(*member)}});
       }
     }
     return *std::ranges::min_element(candidates_, {}, &Candidate::rank)->member;
@@ -90,13 +102,15 @@ class Crowding {
  private:
   struct Candidate {
     const Member* member;
-    std::pair<bool, Counts> rank;
+    std::tuple<bool, Counts, int> rank;
   };
 
   const View& view_;
   const FitOwners& fit_;
+  const LoadMap map_;
   std::map<std::string_view, int> in_domain_;
   std::map<std::string_view, int> on_machine_;
+  std::map<uint64_t, int> on_cores_;
   std::map<NodeId, int> on_node_;
   std::vector<Candidate> candidates_;
 };
@@ -245,6 +259,17 @@ std::vector<Move> PlanStreamSpread(const View& view) {
     crowding.Add(owner, -1);
     if (crowding.Around(heir) < crowding.Around(owner)) {
       return {{StreamAt(place), owner.id(), heir.id()}};
+    }
+    crowding.Add(owner, 1);
+  }
+  for (uint32_t place = 0; place < owners.size(); ++place) {
+    const Member& owner = *owners[place];
+    if (crowding.NoiseOf(owner) < kNoiseWorthAMove) continue;
+    crowding.Add(owner, -1);
+    const Member& calm = crowding.Emptiest();
+    if (crowding.NoiseOf(calm) + kNoiseWorthAMove <= crowding.NoiseOf(owner) &&
+        crowding.Around(calm) <= crowding.Around(owner)) {
+      return {{StreamAt(place), owner.id(), calm.id()}};
     }
     crowding.Add(owner, 1);
   }

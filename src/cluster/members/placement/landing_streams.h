@@ -43,7 +43,7 @@ std::vector<LogId> StreamsOfNode(const View& view, NodeId node);
 // `create`, the missing shared streams are planned too, and one for each busy node that has none.
 std::vector<Move> PlanStreamMoves(const View& view, bool create);
 // Shared streams gather on the nodes that stop last or start first. This yields one move that
-// parts them, if there is one.
+// parts them, or else one that takes a stream from a noisy machine to a calm one, if there is any.
 std::vector<Move> PlanStreamSpread(const View& view);
 
 }  // namespace harbor

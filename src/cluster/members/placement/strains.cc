@@ -56,9 +56,9 @@ Strains::Strains(const View& view, const FitOwners& fit, const LoadMap& map)
     };
     const uint64_t own = power_of(cores.quota != 0 ? cores.quota : kMostAlone);
     Machine& machine = machines_[cores.machine];
-    machine.shared.millicores =
-        std::min(machine.shared.millicores + std::min(own, power_of(kMostSideBySide)),
-                 power_of(cores.millicores));
+    machine.millicores = power_of(cores.millicores);
+    machine.shared.millicores = std::min(
+        machine.shared.millicores + std::min(own, power_of(kMostSideBySide)), machine.millicores);
     nodes_.emplace_hint(
         nodes_.end(), id,
         Node{id, &machine, fit.IsSuspect(id), {0, std::min(own, power_of(kMostAlone))}});
@@ -251,10 +251,24 @@ Move Strains::Transfer(Node& donor, size_t place, Node& heir) {
   return {log, donor.id, heir.id};
 }
 
-uint64_t Strains::PercentBusy(NodeId node, uint64_t demand) const {
-  const auto found = nodes_.find(node);
-  if (found == nodes_.end() || whole_load_ == 0) return 0;
-  return StrainOf(found->second, 0) * demand / whole_load_ / (kScale / 100);
+uint64_t Strains::UsableOn(const Machine& machine) const {
+  return std::min(machine.shared.millicores,
+                  machine.millicores * kUsual / std::max(map_.overhead, kUsual));
+}
+
+uint64_t Strains::UsableMillicores() const {
+  uint64_t sum = 0;
+  for (const auto& [id, machine] : machines_) {
+    sum += UsableOn(machine);
+  }
+  return sum;
+}
+
+uint64_t Strains::PercentBusy(NodeId id) const {
+  const Node& node = nodes_.at(id);
+  const Share machine{node.machine->shared.load, UsableOn(*node.machine)};
+  return std::max(node.own.With(0), machine.With(0)) * map_.demand.value_or(0) /
+         std::max<uint64_t>(whole_load_, 1) / (kScale / 100);
 }
 
 }  // namespace harbor

@@ -28,10 +28,10 @@ class Strains {
   // raises none to where that was, so they come to an end.
   std::vector<Move> EvenOut();
 
-  // Of the cores that the node can use, if the whole site needs `demand` millicores.
-  uint64_t PercentBusy(NodeId node, uint64_t demand) const;
+  // Of the node or its machine, with the map's demand and overhead.
+  uint64_t PercentBusy(NodeId node) const;
   // That the fit nodes can use together, in those of the median machine.
-  uint64_t millicores() const { return site_.millicores; }
+  uint64_t UsableMillicores() const;
 
  private:
   using Strain = uint64_t;
@@ -52,12 +52,14 @@ class Strains {
   using Ranked = std::tuple<Strain, NodeId, Node*>;
   struct Machine {
     Share shared;
-    std::set<Ranked> nodes;  // By their own shares.
+    uint64_t millicores = 0;  // With those that its nodes cannot use.
+    std::set<Ranked> nodes;   // By their own shares.
     Ranked as_heir;
     Ranked as_donor;
   };
 
   int64_t WeightOf(LogId log) const;
+  uint64_t UsableOn(const Machine& machine) const;
   void AddFixedLoads(const View& view);
   static Strain StrainOf(const Node& node, int64_t more);
   Strain RankAsHeir(const Node& node, int64_t weight) const;

@@ -18,9 +18,11 @@ struct NodeCores {
   uint32_t millicores = 0;  // Of that machine.
   uint32_t quota = 0;       // The millicores that this node may use, or 0 if it has no limit.
   uint32_t speed = kUsual;
+  // From 0 to 3, by how much of its time is stolen. That delays each wake-up, even of an idle node.
+  uint8_t noise = 0;
 
   bool operator==(const NodeCores&) const = default;
-  HARBOR_FIELDS(machine, millicores, quota, speed);
+  HARBOR_FIELDS(machine, millicores, quota, speed, noise);
 };
 
 struct LoadMap {
@@ -30,9 +32,12 @@ struct LoadMap {
   // The millicores of the median machine that this site would need as the primary, with the
   // primary's recent load. No plan depends on it.
   std::optional<uint64_t> demand;
+  // What the machines spend, in percent of what the nodes do. The rest is mostly the kernel's work
+  // for their packets and disks. No plan depends on this either.
+  uint32_t overhead = kUsual;
 
   bool operator==(const LoadMap&) const = default;
-  HARBOR_FIELDS(nodes, weights, demand);
+  HARBOR_FIELDS(nodes, weights, demand, overhead);
 };
 
 // Empty below level 4, where every node must plan as the release before does.
