@@ -16,6 +16,7 @@ class LoadKeeping : public testing::Test {
 
   LoadKeeping() {
     view_.settings.logs = 8;
+    view_.settings.role = Role::kPrimary;
     for (const char* name : {"a", "b", "c", "d"}) {
       view_.members[NodeIdOf(name)] = {.name = name, .up = true};
       speeds_[NodeIdOf(name)] = 1000;
@@ -129,6 +130,13 @@ TEST_F(LoadKeeping, ASlowMachineGetsLess) {
   EXPECT_EQ(LoadMapOf(view_).nodes.begin()->second.speed, 60);
 }
 
+TEST_F(LoadKeeping, AMachineThatIsSuddenlyStarvedShedsALogWithinTwoReadings) {
+  rates_.fill(12'000);
+  EXPECT_EQ(Run(5min), 0);
+  stolen_[view_.members.begin()->first] = 65;
+  EXPECT_GT(Run(2 * kRound), 0);
+}
+
 TEST_F(LoadKeeping, ABriefBurstMovesNothing) {
   Heat(LogId{0}, 2000, 2000);
   Run(1min);
@@ -162,7 +170,7 @@ TEST_F(LoadKeeping, ALoadThatFleesTheMovesIsChasedEverMoreSeldom) {
   };
   Heat(LogId{0}, 30'000, 2000);
   EXPECT_GT(chase(1h), 3);
-  EXPECT_LE(chase(1h), 4);
+  EXPECT_LE(chase(1h), 16);
 }
 
 TEST_F(LoadKeeping, NoiseFollowsStolenTimeThatLastsAndDoesNotFlicker) {

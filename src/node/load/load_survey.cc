@@ -10,6 +10,9 @@ namespace {
 // In samples. Stolen time comes in spells, and moves cannot follow those.
 constexpr int kLoadSpan = 4;
 constexpr int kSpeedSpan = 16;
+// But a machine that has no time left is building a queue, and its latest reading counts most.
+constexpr uint32_t kNoTimeLeftPercent = 88;
+constexpr double kStarvedShare = 0.7;
 // A figure changes only once it is off by this factor.
 constexpr double kStep = 1.12;
 // An idle log still takes memory, and may wake.
@@ -71,9 +74,9 @@ std::vector<uint32_t> WeightsOf(const std::vector<uint64_t>& work, std::vector<u
 
 }  // namespace
 
-void LoadSurvey::Mean::Add(double sample, int span) {
+void LoadSurvey::Mean::Add(double sample, int span, double least_share) {
   samples = std::min(samples + 1, span);
-  value += (sample - value) / samples;
+  value += (sample - value) * std::max(1.0 / samples, least_share);
 }
 
 void LoadSurvey::Note(NodeId id, const LoadReading& reading, Instant now) {
@@ -85,7 +88,10 @@ void LoadSurvey::Note(NodeId id, const LoadReading& reading, Instant now) {
     node.cpu.Add(Seconds((reading.cpu_us - node.last.cpu_us) * 1us) / Seconds(now - node.at),
                  kLoadSpan);
     node.machine_cpu.Add(1e-5 * reading.power.busy_percent * reading.power.millicores, kLoadSpan);
-    node.stolen.Add(std::min<uint32_t>(reading.power.stolen_percent, 100), kSpeedSpan);
+    const uint32_t stolen = std::min<uint32_t>(reading.power.stolen_percent, 100);
+    const bool is_starved =
+        stolen > node.stolen.value && stolen + reading.power.busy_percent >= kNoTimeLeftPercent;
+    node.stolen.Add(stolen, kSpeedSpan, is_starved ? kStarvedShare : 0);
   }
   node.last = reading;
   node.at = now;

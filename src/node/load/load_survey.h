@@ -22,7 +22,7 @@ class LoadSurvey {
  private:
   // A mean in which old samples fade.
   struct Mean {
-    void Add(double sample, int span);
+    void Add(double sample, int span, double least_share = 0);
     double value = 0;
     int samples = 0;
   };

@@ -66,11 +66,12 @@ LoadMap MapPacing::Choose(const View& view, const LoadMap& published, const Load
   const std::optional<Forecast> forecast =
       next != map && !fresh.weights.empty() ? ForecastLoad(view, fresh) : std::nullopt;
   if (!forecast) wanted_since_.reset();
-  return forecast && MayReweigh(*forecast, data_bytes_of, now) ? next : map;
+  return forecast && MayReweigh(*forecast, view.settings.TakesWrites(), data_bytes_of, now) ? next
+                                                                                            : map;
 }
 
-bool MapPacing::MayReweigh(const Forecast& forecast, const DataBytesOf& data_bytes_of,
-                           Instant now) {
+bool MapPacing::MayReweigh(const Forecast& forecast, bool takes_writes,
+                           const DataBytesOf& data_bytes_of, Instant now) {
   if (forecast.relieved_percent < kBusyPercent) {
     wanted_since_.reset();
     // Heirs are then chosen better.
@@ -84,9 +85,13 @@ bool MapPacing::MayReweigh(const Forecast& forecast, const DataBytesOf& data_byt
     largest = std::max(largest, data_bytes_of(move.log));
   }
   const bool is_urgent = forecast.relieved_percent > Forecast::kMostPercent;
-  const Duration lasting = (is_urgent ? kLastingIfUrgent : kLasting) +
+  const bool is_queueing = takes_writes && forecast.relieved_percent > 100;
+  const Duration rest = is_queueing ? rest_ / 4 : rest_;
+  const Duration lasting = (is_queueing ? 0s
+                            : is_urgent ? kLastingIfUrgent
+                                        : kLasting) +
                            1s * static_cast<int64_t>(largest / kDataWarmedInASecond);
-  if (!HasPassed(lasting, wanted_since_, now) || !HasPassed(rest_, moved_at_, now)) return false;
+  if (!HasPassed(lasting, wanted_since_, now) || !HasPassed(rest, moved_at_, now)) return false;
   const bool has_been_calm = HasPassed(kLongestRest + 2 * rest_, moved_at_, now);
   rest_ = has_been_calm ? kShortestRest : std::min(4 * rest_, kLongestRest);
   moved_at_ = reweighed_at_ = now;

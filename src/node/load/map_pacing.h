@@ -18,7 +18,8 @@ class MapPacing {
                  const DataBytesOf& data_bytes_of, Instant now);
 
  private:
-  bool MayReweigh(const Forecast& forecast, const DataBytesOf& data_bytes_of, Instant now);
+  bool MayReweigh(const Forecast& forecast, bool takes_writes, const DataBytesOf& data_bytes_of,
+                  Instant now);
 
   std::optional<Instant> wanted_since_;
   std::optional<Instant> moved_at_;
