@@ -53,7 +53,17 @@ A plan for 1,000 nodes and 4,096 logs takes 1.4 to 2.7 ms on a busy host, and it
 **The plan by itself,** in `strains_test.cc`: 440 log-normal logs, on 100 machines whose power differs by a factor of three. The busiest machine has over 1.8 times the mean by count, and 1.14 after 97 moves.
 When ten machines then die, their heirs make that 1.22, and 30 more moves 1.09. Those figures had holders at 30% of a node's mean, where the code now has 40.
 
-RESULTS
+**On one machine,** with equal logs, cold payments and 190,000 requests a second, in turns. The new build had earlier forms of the changes to hedges too. The host's load average was 130 to 340, so trust the shares and not the times.
+
+| | 69cca767 | Placed by load |
+| --- | --- | --- |
+| The most logs on a machine | 6, 5, 6 | 5, 5 |
+| The busiest machine over the mean | 1.28, 1.15, 1.28 | 1.16, 1.07 |
+| Write p99 after 10 s, ms | 137, 1,163, 1,999 | 176, 108 |
+
+The second old run left two logs on the slow machine, and the time limit cut the third new one. Four earlier runs at 150,000 gave 1.08 to 1.14, and a p99 of 58, 83, 92 and **2,589** ms. In that last one, four logs moved during the timed seconds.
+With logs whose rates were as 1, 2, 3 and 6, the standby moved 11 logs before its promotion, and had 1.17 after it, with a p99 of 762 ms. That is one run, with no old build beside it.
+**So the aim of 100 ms is not shown, and that of 1.15 only for equal logs.** No quiet machine was to be had.
 
 ## A tenth of the size
 
