@@ -34,6 +34,7 @@ A `promote` that was killed in its wait left the heir closed, so it renewed no l
 | From killing every process of the primary until ioredis, node-redis, Glide and redis-py had each paid twice in all eight banks | 8.2, 8.5 and 9.0 s. In a fourth run node-redis never did. | Real processes, 4 + 16 nodes, on a machine with a load of 100 to 200 |
 | The same, from cutting the primary off from both other sites | 10.0 and 10.2 s | Likewise. The clients could still reach it. |
 | `promote` killed in its wait, 35 s later | The heir leads. Before this change it was still closed. | Likewise, once each |
+| The worst log's lag at 10,000 writes a second, with no witness and then with automatic failover | p50 54 to 57 ms, and 52 to 61. p99 90 to 291, and 76 to 496, which follows the write's p99 and shows nothing. | 4 + 18 nodes on ten cores and a disk that others saturated, three runs of 16 s each, in turns |
 | From a cut or a power loss to the heir's first command | Under 10 s | The simulator |
 | The same with the promoting node killed or paused, at 20 moments | The heir led within 10 s of that fault | The simulator |
 | Cuts of 1 to 6 s, in steps of 0.5 | No promotion | The simulator |
