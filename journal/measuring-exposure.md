@@ -13,6 +13,7 @@ A study modelled that figure, the *exposure*, at 278 ms at full size against the
 
 **Which write has which position?** Replies carry none. The bound that [the owner's figure uses](measuring-lag.md) comes from a later sample, and a dead owner gives none. Its heir's sample includes the writes of unknown outcome, so every failover would look like exposure.
 A log's only writer can count on from an earlier sample, at one position for each write, up to the first request that was not acknowledged. An entry that is no write makes that one write too hopeful, for eight samples.
+That once failed the test which compares the count with a read of DR, by 915 to 914. So it is now used only with 0.4.1, whose replies carry [no positions](relays.md#the-benchs-any-figure).
 
 **Checked against reads of DR.** With a key for each write, the writes that end exposed must be those that DR lacks.
 

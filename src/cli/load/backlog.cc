@@ -8,10 +8,17 @@ namespace {
 // A batch may span this share of the backlog's age, which bounds memory during a long outage.
 // It keeps its first time, so lag is overstated by as much, at most.
 constexpr int kAgePerBatch = 1000;
+constexpr size_t kMostPositions = 100'000;
 
 }  // namespace
 
-void Backlog::Acknowledge(uint64_t sequence, Duration now) {
+void Backlog::Acknowledge(uint64_t sequence, Duration now, std::optional<Position> position) {
+  ++acknowledged_;
+  if (position) {
+    const bool is_new = counts_at_.empty() || counts_at_.back().first != *position;
+    if (is_new && counts_at_.size() < kMostPositions) counts_at_.emplace_back();
+    counts_at_.back() = {*position, acknowledged_};
+  }
   if (!waiting_.empty()) {
     Burst& last = waiting_.back();
     const Duration span = std::max(now - delay_ - waiting_.front().time, 0us) / kAgePerBatch;
@@ -48,6 +55,12 @@ void Backlog::Cover(uint64_t count, Duration time) {
     oldest.count -= taken;
     covered_end_ = oldest.first;
     if (oldest.count == 0) waiting_.pop_front();
+  }
+}
+
+void Backlog::CoverThrough(Position position, Duration time) {
+  for (; !counts_at_.empty() && counts_at_.front().first <= position; counts_at_.pop_front()) {
+    Cover(counts_at_.front().second, time);
   }
 }
 

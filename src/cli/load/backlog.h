@@ -14,13 +14,18 @@ class Backlog {
   Backlog(Measurements& measured, Figure figure, Duration delay = 0s, uint32_t log = 0)
       : measured_(measured), figure_(figure), delay_(delay), log_(log) {}
 
-  void Acknowledge(uint64_t sequence, Duration now);
+  // The write is at or below `position`, if that is known.
+  void Acknowledge(uint64_t sequence, Duration now, std::optional<Position> position = {});
   // Takes the first `count` acknowledged writes as covered at that time.
   void Cover(uint64_t count, Duration time);
+  // The same, for those that are known to be at or below `position`.
+  void CoverThrough(Position position, Duration time);
   // Charges the writes that were never covered with their age so far.
   void Finish(Duration now);
 
   bool empty() const { return waiting_.empty(); }
+  // Whether a higher position than CoverThrough has had would cover more.
+  bool awaits_position() const { return !counts_at_.empty(); }
   // One past the sequence number of the last covered write.
   uint64_t covered_end() const { return covered_end_; }
 
@@ -40,6 +45,9 @@ class Backlog {
   const Duration delay_;
   const uint32_t log_;
   std::deque<Burst> waiting_;
+  // How many of the acknowledged writes are at or below each position.
+  std::deque<std::pair<Position, uint64_t>> counts_at_;
+  uint64_t acknowledged_ = 0;
   uint64_t covered_ = 0;
   uint64_t covered_end_ = 0;
   size_t next_tick_ = 0;

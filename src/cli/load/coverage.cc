@@ -15,25 +15,15 @@ void Coverage::Acknowledge(uint64_t sequence, Duration now) {
   if (sequence != next_sequence_) breaks_.push_back(acknowledged_);
   next_sequence_ = sequence + 1;
   ++acknowledged_;
-  if (position_) {
-    const bool is_new = counts_at_.empty() || counts_at_.back().first != *position_;
-    if (is_new && counts_at_.size() < kMaxSamples) counts_at_.emplace_back();
-    counts_at_.back() = {*position_, acknowledged_};
-  }
+  has_positions_ = position_.has_value();
   by_owner_.Acknowledge(sequence, now);
-  by_any_.Acknowledge(sequence, now);
-  if (other_ != nullptr) other_->Acknowledge(sequence, now);
+  by_any_.Acknowledge(sequence, now, position_);
+  if (other_ != nullptr) other_->Acknowledge(sequence, now, position_);
 }
 
 void Coverage::Cover(uint64_t count, Duration now) {
   by_owner_.Cover(count, now);
   by_any_.Cover(count, now);
-}
-
-void Coverage::CoverThrough(Position watermark, Duration now) {
-  for (; !counts_at_.empty() && counts_at_.front().first <= watermark; counts_at_.pop_front()) {
-    by_any_.Cover(counts_at_.front().second, now);
-  }
 }
 
 void Coverage::Finish(Duration now) {

@@ -21,15 +21,16 @@ class Coverage {
   // The log's owner has said that the first `count` acknowledged writes are covered.
   void Cover(uint64_t count, Duration now);
   // Any node has told of this watermark. That counts only for Figure::kAny.
-  void CoverThrough(Position watermark, Duration now);
+  void CoverThrough(Position watermark, Duration now) { by_any_.CoverThrough(watermark, now); }
   // Charges the writes that were never covered with their age so far.
   void Finish(Duration now);
 
   uint64_t acknowledged() const { return acknowledged_; }
   // The count at the first break in the sequence numbers from `count` on, or else the whole count.
   uint64_t UnbrokenThrough(uint64_t count) const;
-  // Whether a higher watermark than CoverThrough has had would cover more.
-  bool awaits_position() const { return !counts_at_.empty(); }
+  bool awaits_position() const { return by_any_.awaits_position(); }
+  // Whether the last write that was acknowledged had one.
+  bool has_positions() const { return has_positions_; }
   bool caught_up() const { return by_owner_.empty(); }
   // One past the sequence number of the last write that the owner said is covered.
   uint64_t covered_end() const { return by_owner_.covered_end(); }
@@ -42,8 +43,7 @@ class Coverage {
   uint64_t next_sequence_ = 0;
   std::vector<uint64_t> breaks_;  // The counts after which a request was not acknowledged.
   std::optional<Position> position_;
-  // How many of the acknowledged writes are at or below each position.
-  std::deque<std::pair<Position, uint64_t>> counts_at_;
+  bool has_positions_ = false;
 };
 
 // Turns a log's positions into counts of covered writes. It needs no positions in replies, which

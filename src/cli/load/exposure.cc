@@ -43,6 +43,7 @@ void Exposure::JudgeThrough(Duration time) {
     if (!Join(commit.mapped().first, commit.mapped().second)) continue;
     for (size_t lane = 0; lane < lanes_.size(); ++lane) {
       backlogs_[lane].Cover(std::max(samples_.Covered(lane, held_), CoveredOfSoleLane()), judged_);
+      backlogs_[lane].CoverThrough(held_, judged_);
     }
     samples_.Forget(held_);
   }
@@ -59,8 +60,10 @@ bool Exposure::Join(Position first, Position last) {
 
 // A silent owner gives no sample after its last replies, and its heir's samples include writes of
 // unknown outcome. But a log's only writer can count on from a sample, at a position a write.
+// A heartbeat makes that one write too hopeful, so it is only for replies that have no positions.
 uint64_t Exposure::CoveredOfSoleLane() {
   auto& samples = sole_lane_samples_;
+  if (lanes_[0]->has_positions()) samples.clear();
   while (samples.size() > kSamplesToCountOnFrom && samples[kSamplesToCountOnFrom].last <= held_) {
     samples.pop_front();
   }

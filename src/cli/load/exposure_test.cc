@@ -49,6 +49,19 @@ TEST_F(ExposureOfALog, ACommitBeyondAGapCountsOnceTheGapIsFilled) {
   EXPECT_EQ(measured_.exposure->seconds[0].Percentile(1) / 1ms, 75);
 }
 
+TEST_F(ExposureOfALog, AHeartbeatIsNotTakenForAWriteIfRepliesHavePositions) {
+  lane_.NotePosition(110);
+  Acknowledge(0, 10, 5ms);
+  Sample(110);
+  lane_.NotePosition(116);
+  Acknowledge(10, 15, 15ms);
+  lane_.NotePosition(121);
+  Acknowledge(15, 20, 25ms);
+  exposure_.NoteCommit(1, 116, 40ms);
+  Worst();
+  EXPECT_EQ(measured_.exposure->at_end, 5);
+}
+
 TEST_F(ExposureOfALog, TheLastRepliesOfADeadOwnerNeedNoSample) {
   Acknowledge(0, 10, 5ms);
   Sample(110);
