@@ -12,7 +12,7 @@ A relay's answer is a base and the receipts that follow it without a gap, all of
 | Question | Choice | What lost |
 | --- | --- | --- |
 | How does a base reach the relay? | With a batch, and back with that batch's receipt. The receipt proves that the grant was open after the base was true, so the owner need not pair the two. | A call from the owner to its relay, as in the model. That is one more message for each node, and it needs an order for the times between grants. |
-| How often? | Every 100 ms for each log. The lander remembers the relay for 300 ms. | The prototype put a base and two addresses in every message. With 8 writes to a message, 40 bytes would be 5 more link bytes a write. |
+| How often? | Every 100 ms for each log. The lander remembers the relay for a minute. With 300 ms, each change of lander left a gap until the next base. | The prototype put a base and two addresses in every message. With 8 writes to a message, 40 bytes would be 5 more link bytes a write. |
 | How many relays? | One: the first of the owner's landers that is another node. | Two cover a stall of the owner and of its lander at once. But the 16 senders of one lander of the standby share their first lander and not their second, so a commit would make up to 17 calls in place of 1. |
 | Copy receipts only once the owner seems silent? | No. | The standby's lander would notice 20 ms and two ticks late, which by arithmetic uses all of the 100 ms. Not built. |
 | What times the lapse? | The site's steady time at which the oldest unconfirmed entry was made. The relay turns that into its own monotonic time on arrival. One field is then both the lapse and the bound on the lag. | The relay's own request, as the model suggests. It would need another round trip. |

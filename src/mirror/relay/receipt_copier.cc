@@ -1,12 +1,10 @@
 #include "mirror/relay/receipt_copier.h"
 
-#include "mirror/relay/relay_feed.h"
-
 namespace harbor {
 namespace {
 
-// A lander that gets only a log's hedges soon stops copying.
-constexpr Duration kNamedFor = 3 * kBaseInterval;
+// Long, so that a log's second lander copies from the first batch that it gets, which has no base.
+constexpr Duration kNamedFor = 60s;
 constexpr CallOptions kCopyCall{Priority::kCommit, 5s};
 constexpr Duration kFailedFor = 1s;
 // Bounds what waits for relays that are silent.

@@ -9,6 +9,8 @@
 namespace harbor {
 namespace {
 
+// Between the bases of a busy log. A relay that has missed a receipt is held up for this long.
+constexpr Duration kBaseInterval = 100ms;
 // Less than a peer that has lost data waits for its source to take note.
 constexpr CallOptions kEndCall{Priority::kCommit, 500ms};
 

@@ -5,9 +5,6 @@
 
 namespace harbor {
 
-// Between the bases of a busy log. A relay that has missed a receipt is held up for this long.
-constexpr Duration kBaseInterval = 100ms;
-
 // Tells all of this site's landers at once. The result, which need not be awaited, ends once they
 // have heard, or soon. Any that do not hear answer until their base lapses.
 Task<> EndRelayingOf(Cluster& cluster, LogId log, ClusterId peer);
