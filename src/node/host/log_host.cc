@@ -19,6 +19,7 @@
 #include "mirror/loss/may_lack.h"
 #include "mirror/sites/following.h"
 #include "node/host/busy_watch.h"
+#include "node/host/heir_feed.h"
 
 namespace harbor {
 namespace {
@@ -168,6 +169,8 @@ LogHost::Hosted::Hosted(LogContext& context, TakenOver taken, LogHost& host)
     : open_log(context, std::move(taken), host.engines_, host.repairer_),
       mirror(open_log, host.links_, host.options_.mirror) {
   if (context.writable()) open_log.scope.Spawn(ReleasePinsOfBranches(open_log));
+  if (context.writable() && !IsBranchLog(open_log.id()))
+    open_log.scope.Spawn(KeepHeirWarm(open_log));
 }
 
 Task<> LogHost::Run() {

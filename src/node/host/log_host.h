@@ -2,6 +2,7 @@
 
 #include "cluster/members/placement/landing_streams.h"
 #include "core/runtime/backoff.h"
+#include "log/commit/warm_tails.h"
 #include "log/landing/lander.h"
 #include "mirror/log_mirror.h"
 #include "mirror/relay/receipt_copier.h"
@@ -36,6 +37,7 @@ class LogHost final : public LogRouter {
       : cluster_(cluster), engines_(engines), repairer_(repairer), options_(options) {
     share_->disk_reserve = [&store] { return store.usage().reserve_bytes; };
     share_->disk_free = [&store] { return store.usage().free_bytes; };
+    share_->warm_tails = &warm_tails_;
     if (options.open_log.landing_bytes > 0) share_->sender = &sender_;
   }
 
@@ -128,6 +130,7 @@ class LogHost final : public LogRouter {
   const CoreOptions& options_;
   const std::shared_ptr<NodeShare> share_ = std::make_shared<NodeShare>();
   PeerLinks links_{cluster_};
+  WarmTails warm_tails_{engines_};
   WatermarkRelay relay_{cluster_};
   ReceiptCopier copier_{cluster_};
   RecallDesk recalls_{cluster_, links_};

@@ -368,6 +368,8 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   server.Handle<WarmTables>([&cluster, &host](WarmTables request) {
     return OnWarmTables(cluster, host.engines(), std::move(request));
   });
+  server.Handle<WarmEntries>(
+      [&host](WarmEntries entries) { return host.share().warm_tails->Add(std::move(entries)); });
   server.Handle<PrepareToInherit>([&cluster, &host](PrepareToInherit request) {
     return OnPrepareToInherit(cluster, host, std::move(request));
   });
