@@ -2,14 +2,18 @@
 """What one stalled, silent or killed node does to each figure of lag.
 
 It starts 10 + 18 nodes with 7 logs over a 40 ms link, so that owners, landers and plain holders are
-different nodes, and offers 4,000 writes a second to each log. All parts take about eight minutes.
+different nodes, and offers 4,000 writes a second to each log. All parts take about ten minutes.
 
   healthy    No faults.
   roles      Stops one node of each role, and the client, for 50, 120 and 250 ms. Each figure is
              the median of three stalls' peaks.
   random     Stops one random node at a time, for 20 to 400 ms.
   owner      Stops a log's owner for 250 ms, 16 times.
-  failover   Kills an owner, or stops it for good, and times the first write that an heir takes.
+  failover   Kills an owner, or stops it for good.
+  resume     The same under a mixed load that has filled the write buffers, and times the first
+             write that an heir takes from a client that keeps asking another node.
+  confirming A confirming user's writes: one at a time to each log, and at the full rate. It adds a
+             user, so it comes last.
   noisy      Stops DR's nodes at random, each for about 3% of the time, as a busy host would.
   losses     Kills or silences a DR lander, alone or with a log's DR owner, and both of a log's
              owners.
@@ -19,6 +23,7 @@ different nodes, and offers 4,000 writes a second to each log. All parts take ab
 """
 
 import argparse
+import itertools
 import json
 import math
 import os
@@ -33,6 +38,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from harness import Json, LocalPair, Program, wait_for
+from testkit.audit import resp
 
 LOGS, RATE_A_LOG = 7, 4000
 ROLES = ("primary owner", "primary lander", "primary holder", "dr lander", "dr owner", "dr holder",
@@ -316,9 +322,68 @@ def disaster(stalls: Stalls) -> Rows:
     yield "all primary nodes die: those that the bench saw exposed", listed(exposed)
 
 
+def first_write(pair: LocalPair, log: int, struck: str) -> None:
+    """Returns once another node than `struck` has taken a write to the log."""
+    keys = (f"resume:{number}" for number in itertools.count())
+    key = next(key for key in keys if resp.slot_of(key) * LOGS // resp.SLOTS == log)
+    site = resp.Site("primary", [], None, None, 10)
+    others = [one["client"] for one in pair.processes("primary", "node") if one["name"] != struck]
+    lines: dict[str, resp.Connection] = {}
+    address, give_up = others[0], now() + 30
+    while now() < give_up:
+        if address not in lines:
+            lines[address] = resp.Connection(site, resp.parse_address(address))
+        if not (error := resp.first_error(lines[address].exchange(("INCR", key)))):
+            return
+        address = named if (named := error.split()[-1]) in others else others[0]
+        time.sleep(0.002)
+    raise RuntimeError(f"log {log} takes no writes")
+
+
+def resume(stalls: Stalls) -> Rows:
+    pair, mixed = stalls.pair, ("--txn-percent", 10)
+    with stalls.load(15, *mixed):
+        pass
+    for what, how in (("is killed", signal.SIGKILL), ("goes silent", signal.SIGSTOP)):
+        found = []
+        for _ in range(3):
+            name = stalls.choose("primary owner")
+            log = [one["owner"] for one in pair.cluster("primary").status()["logs"]].index(name)
+            try:
+                with stalls.load(3, *mixed) as run:
+                    sleep_until(run["start"] + 1.5 + stalls.dice.uniform(0, 0.5))
+                    struck = now()
+                    os.kill(pair.process(name)["pid"], how)
+                    first_write(pair, log, name)
+                    found.append((now() - struck) * 1000)
+            finally:
+                if how == signal.SIGSTOP:
+                    pair.resume(name)
+            if how == signal.SIGKILL:
+                pair.start(name)
+            stalls.await_rest()
+        yield f"owner {what}: an heir takes a write after ms", listed(found)
+
+
+def confirming(stalls: Stalls) -> Rows:
+    pair = stalls.pair
+    password = ("--password-file", pair.dir / "payments.password")
+    pair.harbor("user", "add", "payments", "-c", pair.dir / "primary.toml", "--access",
+                "read-write", "--confirm", *password)
+    time.sleep(2)  # Each node reads the changed file within a second.
+    loads = {"singly": ("--rate", 0, "--pipeline", 1), "under load": ("--rate", stalls.rate)}
+    for what, load in loads.items():
+        command = stalls.bench("primary", "--user", "payments", *password, *load, "--seconds", 5,
+                               "--lag", "none")
+        run = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)
+        yield (f"confirmed writes {what}: ms p50, p99",
+               f"{run['write_ms']['p50']:.1f}, {run['write_ms']['p99']:.1f}")
+
+
 PARTS: dict[str, Callable[[Stalls], Rows]] = {
     "healthy": healthy, "roles": roles, "random": random_stalls, "owner": owner,
-    "failover": failover, "noisy": noisy, "losses": losses, "link": link, "disaster": disaster}
+    "failover": failover, "resume": resume, "noisy": noisy, "losses": losses, "link": link,
+    "disaster": disaster, "confirming": confirming}
 
 
 def main() -> None:
