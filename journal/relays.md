@@ -32,6 +32,26 @@ The owner's figure bounds a write's position by the log's end in a later answer 
 
 The bench asks a relay only once the owner is 2 ms overdue. Asking always would double the probes, on the nodes that are busiest already.
 
+## What it gained
+
+`bench/stall_lag.py`, on ten cores of a machine with a load of 100 to 200, with the data in memory. *Any* and *owner* come from the same runs, so their difference is the relay's own gain.
+
+| Peak lag, ms | *owner* | *any* |
+| --- | ---: | ---: |
+| An owner stops for 250 ms, before owners shipped first: median, worst of 16 | 317, 344 | 308, 327 |
+| The same once they did | 306, 352 | 75, 319 |
+| And with the new hedging, and a minute's memory of the relay | 313, 341 | 74, 99 |
+| An owner is killed | 203 to 264 | 72 to 96 |
+| It goes silent | 498 to 543 | 79 to 97 |
+| Any other node stops for 50 to 250 ms: medians of three | 78 to 109 | 70 to 89 |
+| Healthy: p50, p99 | 50, 75 | 50, 69 |
+
+**A relay alone gains nothing when an owner stalls,** since the owner's last writes have not left. It needs [shipping before replying](shipping-before-replying.md).
+The one peak of 319 was not traced. A change of lander, which left a gap until the next base, is the guess that led to the longer memory.
+The healthy target of 45 was missed here, on a machine where a plain write took 12 ms. It has not been measured on a quiet one.
+
+**Its cost** was 649 calls of about 58,000 in 8 s, or one for each commit of the standby's lander. Link bytes stayed at 54 a write. A lander that gets copies of other landers' batches calls their relays too, up to 16 for a commit at full size. That has not been counted there.
+
 ## What it is not
 
 - A log that ships over about 1 MiB a second goes to its sink, whose receipts are not copied. It has no relay.

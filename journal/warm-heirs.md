@@ -31,7 +31,18 @@ It is a cache. The takeover finds the log's end without it, so nothing in commit
 
 ## What it gained
 
-RESULTS
+`bench/stall_lag.py resume`, on ten cores of a machine with a load of 100 to 300. The builds ran in turns, three times each, with three faults of each kind a run. The newer one also hedges differently.
+No quiet machine was free, so these show the gain and not the level.
+
+| An heir takes a write after, ms | Before | Warm |
+| --- | --- | --- |
+| A kill: each run's median | 532, 932, 793 | 265, 538, 312 |
+| The worst of nine | 955 | 661 |
+| A silence: each run's median | 1,019, 1,009, 791 | 497, 595, 667 |
+| The worst of nine | 1,304 | 1,823, which was not traced |
+| The primary's CPU a write, µs | 53, 44, 43 | 52, 43, 47 |
+
+At a load of about 110, three kills took 120, 146 and 166 ms, and three silences 447 to 599. All ten heirs whose logs were read had adopted a tail. **The targets of 100 and 300 ms were not met.**
 
 ## What stands in the way
 
