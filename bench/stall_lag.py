@@ -15,6 +15,8 @@ different nodes, and offers 4,000 writes a second to each log. All parts take ab
   confirming A confirming user's writes: one at a time to each log, and at the full rate. It adds a
              user, so it comes last.
   noisy      Stops DR's nodes at random, each for about 3% of the time, as a busy host would.
+  slow       Takes a quarter of the time from DR's first lander and three more nodes, in short
+             turns, and a twentieth from the others.
   losses     Kills or silences a DR lander, alone or with a log's DR owner, and both of a log's
              owners.
   link       Writes beside a link with little room, a round trip of 300 ms, and a cut.
@@ -34,10 +36,10 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from harness import Json, LocalPair, Program, wait_for
+from harness import Json, LocalPair, Program, slowed, stolen, wait_for
 from testkit.audit import resp
 
 LOGS, RATE_A_LOG = 7, 4000
@@ -48,6 +50,7 @@ FIGURES = {"exposure": "worst_exposure_ms", "any": "worst_any_lag_ms", "owner": 
 TIGHT_BYTES_A_WRITE = 64  # A fifth more than shipping in rounds takes.
 AFTERMATH = 0.35  # Seconds after a stall in which its effect is looked for.
 
+Turns = Callable[[], tuple[float, float]]  # Seconds stopped, and then running.
 Rows = Iterator[tuple[str, str]]
 now = time.monotonic
 
@@ -232,30 +235,38 @@ def failover(stalls: Stalls) -> Rows:
             yield f"owner {what}: {label}", listed(values)
 
 
-def noisy(stalls: Stalls) -> Rows:
-    pids = [one["pid"] for one in stalls.pair.processes("dr", "node")]
-    dice, seconds = stalls.dice, 30
-    signals = []
-    for pid in pids:
-        at = 0.0
-        while (at := at + dice.expovariate(1 / 0.6)) < seconds:
-            signals.append((at, pid, signal.SIGSTOP))
-            at += min(dice.lognormvariate(math.log(0.011), 1), 0.25)
-            signals.append((at, pid, signal.SIGCONT))
+def on_bad_hosts(stalls: Stalls, what: str, turns: dict[int, Turns]) -> Rows:
+    """`turns` is by process."""
     before = stalls.pair.link_stats()["bytes_to_dr"], stalls.cpu_seconds("dr")
-    with stalls.load(seconds) as run:
-        try:
-            for at, pid, how in sorted(signals):
-                sleep_until(run["start"] + at)
-                os.kill(pid, how)
-        finally:
-            for pid in pids:
-                os.kill(pid, signal.SIGCONT)
+    with stalls.load(20) as run:
+        with ExitStack() as stack:
+            for pid, its_turns in turns.items():
+                stack.enter_context(slowed([pid], its_turns))
+            sleep_until(run["start"] + 20)
         cpu = stalls.cpu_seconds("dr") - before[1]
     sent = stalls.pair.link_stats()["bytes_to_dr"] - before[0]
-    yield from overall("noisy DR", run)
-    yield "noisy DR: link bytes, DR's CPU µs a write", listed(
+    yield from overall(what, run)
+    yield f"{what}: link bytes, DR's CPU µs a write", listed(
         [sent / run["acknowledged"], 1e6 * cpu / run["acknowledged"]])
+
+
+def noisy(stalls: Stalls) -> Rows:
+    def turns(dice: random.Random) -> Turns:
+        return lambda: (min(dice.lognormvariate(math.log(0.011), 1), 0.25), dice.expovariate(1.7))
+
+    return on_bad_hosts(stalls, "noisy DR", {
+        one["pid"]: turns(random.Random(one["name"]))
+        for one in stalls.pair.processes("dr", "node")})
+
+
+def slow(stalls: Stalls) -> Rows:
+    status = stalls.pair.cluster("dr").status()
+    first, second = (stream["owner"] for stream in status["streams"][:2])
+    others = [name for name in stalls.pair.names("dr") if name not in (first, second)]
+    worst = [first, *stalls.dice.sample(others, 3)]
+    return on_bad_hosts(stalls, "slow DR", {
+        one["pid"]: stolen(one["name"], 0.25 if one["name"] in worst else 0.05)
+        for one in stalls.pair.processes("dr", "node")})
 
 
 def losses(stalls: Stalls) -> Rows:
@@ -382,8 +393,8 @@ def confirming(stalls: Stalls) -> Rows:
 
 PARTS: dict[str, Callable[[Stalls], Rows]] = {
     "healthy": healthy, "roles": roles, "random": random_stalls, "owner": owner,
-    "failover": failover, "resume": resume, "noisy": noisy, "losses": losses, "link": link,
-    "disaster": disaster, "confirming": confirming}
+    "failover": failover, "resume": resume, "noisy": noisy, "slow": slow, "losses": losses,
+    "link": link, "disaster": disaster, "confirming": confirming}
 
 
 def main() -> None:

@@ -4,6 +4,6 @@
 
 **Cause.** The budget for copies was repaid only by 5% of what was confirmed. One large hedge left a quiet node in debt for megabytes. The next hedge and the sink's copy were both refused, so the batch waited for its conversation to time out.
 
-**Fix.** A quick receipt for a batch that was sent after the last copy clears the debt, since the copies left no queue. With no receipts, one copy may still go after four round trips, then eight, and so on. A hedge that is refused tries again.
+**Fix.** A receipt that met no queue repays all of its bytes. With no receipts, one copy may still go after four round trips, then eight, and so on. A hedge that is refused tries again.
 
 **Its kind.** The primary's hedges have no budget, so they cannot run out. See [second copies](../second-copies.md).

@@ -5,6 +5,7 @@ namespace {
 
 constexpr double kLeastBurstBytes = 16 * kKiB;
 constexpr Duration kHedgeMargin = 20ms;
+// Repaid by each receipt of a link that has had a queue. On a free one, all of its bytes are.
 constexpr double kShareOfConfirmed = 0.05;
 // With the budget used up, one copy may still go after so many round trips. The wait doubles while
 // no receipt comes, since a cut link would have to carry them all once it heals.
@@ -12,8 +13,12 @@ constexpr int kTripsToOverdraft = 4;
 constexpr int kMostDoublings = 8;
 // A calm peer gets no early copies. One stall of 50 ms passes this for nine seconds.
 constexpr double kLeastStalledShare = 0.002;
-// Each such spell with a queue raises the bar by half, until it is forgotten.
-constexpr Duration kQueueSpell = 250ms;
+constexpr double kMostAlike = 0.6;
+constexpr double kFewBatches = 1.5;
+// Each such spell with a queue raises the bar, until it is forgotten. Slow hosts now and then look
+// like a short queue, so a long one counts for more.
+constexpr Duration kQueueSpell = 100ms;
+constexpr Duration kQueuePerRaise = 25ms;
 constexpr double kRaise = 1.5;
 // By then no lander passes, and a long queue is forgotten as soon as a short one.
 constexpr double kMostRaises = 15;
@@ -29,19 +34,20 @@ void CopyBudget::NoteReceipt(const Receipt& receipt, Instant now) {
   const Duration trip = receipt.on_link;
   usual_trip_ = std::min(trip, usual_trip_.value_or(trip) * 3 / 4 + trip / 4);
 
-  link_queue_.NoteTrip(receipt.on_link, now);
-  any_queue_.NoteTrip(receipt.round_trip, now);
+  const Instant sent_at = now - receipt.round_trip;
+  link_queue_.NoteTrip(sent_at, receipt.on_link, now);
+  any_queue_.NoteTrip(sent_at, receipt.round_trip, now);
   // Twice what is in flight when a lander falls silent.
   const Duration in_flight = any_queue_.shortest() + kHedgeMargin;
   burst_bytes_ = 2 * confirmed_bytes_.At(now) * (in_flight / (1.0 * kRateTime));
   if (!HasRoom(0s) && now >= queue_counted_at_ + kQueueSpell) {
-    queues_.Add(std::min(1.0, kMostRaises - queues_.At(now)), now);
+    const double raises = (receipt.on_link - link_queue_.shortest()) / (1.0 * kQueuePerRaise);
+    queues_.Add(std::min(std::clamp(raises, 0.4, 4.0), kMostRaises - queues_.At(now)), now);
     queue_counted_at_ = now;
   }
 
-  const bool copies_left_no_queue =
-      link_queue_.last_was_quick() && !WasFullLately(now) && now - receipt.round_trip >= spent_at_;
-  spent_ = copies_left_no_queue ? 0 : std::max(0.0, spent_ - kShareOfConfirmed * bytes);
+  const bool is_free = link_queue_.last_was_quick() && !WasFullLately(now);
+  spent_ = std::max(0.0, spent_ - (is_free ? 1 : kShareOfConfirmed) * bytes);
   overdrafts_ = 0;
 }
 
@@ -51,6 +57,7 @@ bool CopyBudget::Spend(const Late& batch, Instant now) {
   if (catches_up && now < batch.sent_at + LateAlikeUntil() + kBacklog) return false;
   if (spent_ >= std::max(burst_bytes_, kLeastBurstBytes)) {
     const int trips = kTripsToOverdraft << std::min(overdrafts_, kMostDoublings);
+    if (!batch.may_overdraw) return false;
     if (now < spent_at_ + trips * usual_trip_.value_or(kRateTime)) return false;
     ++overdrafts_;
   }
@@ -59,13 +66,17 @@ bool CopyBudget::Spend(const Late& batch, Instant now) {
   return true;
 }
 
+bool CopyBudget::IsClear() const { return !link_queue_.HasStoodFor(kQueueSpell); }
+
 bool CopyBudget::HasRoom(Duration lag) const {
-  return !link_queue_.stands() && !any_queue_.stands() && !IsBacklog(lag);
+  return IsClear() && !any_queue_.HasStoodFor(kQueueSpell) && !IsBacklog(lag);
 }
 
 bool CopyBudget::IsBacklog(Duration lag) const { return lag >= any_queue_.shortest() + kBacklog; }
 
 bool CopyBudget::IsWorthEarlyCopies(double stalled_share, Instant now) const {
+  // Landers that share a disk, a machine or a bad path stall together.
+  if (both_overdue_.At(now) > kMostAlike * overtaken_.At(now) + kFewBatches) return false;
   return stalled_share > kLeastStalledShare * std::pow(kRaise, queues_.At(now));
 }
 

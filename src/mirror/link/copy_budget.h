@@ -25,6 +25,11 @@ class CopyBudget {
   // For each batch's first.
   void NoteReceipt(const Receipt& receipt, Instant now = Now());
 
+  // A copy was overdue, and another of its batch was answered first.
+  void NoteOvertaken(Instant now = Now()) { overtaken_.Add(1, now); }
+  // Even the copy that was answered first was overdue, so the other did not help.
+  void NoteBothOverdue(Instant now = Now()) { both_overdue_.Add(1, now); }
+
   // A batch that has been under way for less than this is no later than all are.
   Duration LateAlikeUntil() const { return usual_trip_.value_or(Duration{}) * 9 / 8; }
 
@@ -35,10 +40,13 @@ class CopyBudget {
     size_t bytes = 0;
     Instant sent_at{};
     Duration lag{};  // Of its log, then.
+    bool may_overdraw = true;
   };
   // For a copy of a late batch. False, and nothing is spent, if the budget is used up.
   bool Spend(const Late& batch, Instant now = Now());
 
+  // Whether the link itself has no queue, however slow the peer is.
+  bool IsClear() const;
   // Whether the link and the peer could carry more, for a log that lags by `lag`.
   bool HasRoom(Duration lag) const;
   // Whether that room should go to copies that are sent before anything is late, for a lander that
@@ -60,11 +68,14 @@ class CopyBudget {
   Instant spent_at_{};
   int overdrafts_ = 0;  // Since the last receipt.
   std::optional<Duration> usual_trip_;
-  StandingDelay link_queue_{10ms};
-  // With the peer's commits, which vary more.
-  StandingDelay any_queue_{40ms};
+  // It stops copies before LinkRoom would stop shipping at once.
+  StandingDelay link_queue_{10ms, 1min};
+  // With the peer's commits, which vary much more. A lander on a slow host is no overload.
+  StandingDelay any_queue_{100ms, 1min};
   DecayingSum queues_{kQueuesCountFor};
   Instant queue_counted_at_{};
+  DecayingSum overtaken_{1min};
+  DecayingSum both_overdue_{1min};
 };
 
 }  // namespace harbor

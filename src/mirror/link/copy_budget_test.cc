@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "mirror/link/stall_record.h"
-
 namespace harbor {
 namespace {
 
@@ -37,13 +35,24 @@ TEST_F(Copies, BehindAQueueComeToABurstByTheRateAndThenToATwentiethOfWhatIsConfi
   EXPECT_EQ(SpendAll(), 10);
 }
 
-TEST_F(Copies, AreForgivenOnceALaterBatchFindsNoQueue) {
+TEST_F(Copies, AreRepaidInFullByReceiptsThatFindNoQueue) {
   ConfirmFor(10s, 40ms);
   EXPECT_EQ(SpendAll(), 13);
-  ConfirmFor(40ms, 40ms);
-  EXPECT_EQ(SpendAll(), 0);
   ConfirmFor(50ms, 40ms);
-  EXPECT_EQ(SpendAll(), 13);
+  EXPECT_EQ(SpendAll(), 5);
+}
+
+TEST_F(Copies, DoNotGoEarlyWhileBothLandersMostlyStallTogether) {
+  for (int i = 0; i < 10; ++i) {
+    budget_.NoteOvertaken(now_);
+    budget_.NoteBothOverdue(now_);
+  }
+  EXPECT_FALSE(budget_.IsWorthEarlyCopies(0.05, now_));
+  EXPECT_TRUE(budget_.IsWorthEarlyCopies(0.05, now_ + 2min));
+  for (int i = 0; i < 10; ++i) {
+    budget_.NoteOvertaken(now_);
+  }
+  EXPECT_TRUE(budget_.IsWorthEarlyCopies(0.05, now_));
 }
 
 TEST_F(Copies, GoOnEverMoreRarelyWhileNothingIsConfirmed) {
@@ -78,11 +87,11 @@ TEST_F(Copies, HaveNoRoomBehindAQueueOrSlowCommitsOrABacklog) {
   ConfirmFor(1s, 40ms);
   EXPECT_TRUE(budget_.HasRoom(200ms));
   EXPECT_FALSE(budget_.HasRoom(1s));
-  ConfirmFor(120ms, 55ms);
+  ConfirmFor(130ms, 55ms);
   EXPECT_FALSE(budget_.HasRoom(0s));
-  ConfirmFor(1s, 40ms, 20ms);
+  ConfirmFor(1s, 40ms, 60ms);
   EXPECT_TRUE(budget_.HasRoom(0s));
-  ConfirmFor(120ms, 40ms, 60ms);
+  ConfirmFor(300ms, 40ms, 160ms);
   EXPECT_FALSE(budget_.HasRoom(0s));
 }
 
@@ -102,7 +111,7 @@ TEST_F(Copies, GoEarlyOnlyToTheWorstLandersWhileTheLinkIsOftenFull) {
   EXPECT_FALSE(budget_.IsWorthEarlyCopies(0, now_));
   EXPECT_TRUE(budget_.IsWorthEarlyCopies(0.005, now_));
   for (int i = 0; i < 10; ++i) {
-    ConfirmFor(200ms, 55ms);
+    ConfirmFor(200ms, 70ms);
     ConfirmFor(2s, 40ms);
   }
   EXPECT_FALSE(budget_.IsWorthEarlyCopies(0.005, now_));
@@ -110,17 +119,6 @@ TEST_F(Copies, GoEarlyOnlyToTheWorstLandersWhileTheLinkIsOftenFull) {
   ConfirmFor(1min, 55ms);
   ConfirmFor(30s, 40ms);
   EXPECT_TRUE(budget_.IsWorthEarlyCopies(0.005, now_));
-}
-
-TEST(StallRecord, CountsAStallOnceHoweverManyBatchesItDelays) {
-  StallRecord record;
-  const Instant end{1h};
-  EXPECT_FALSE(record.NoteAnswer(end - 10ms, end));
-  for (Duration late = 80ms; late > 20ms; late -= 8ms) {
-    EXPECT_TRUE(record.NoteAnswer(end - late, end));
-  }
-  EXPECT_NEAR(record.ShareOfTime(end), 0.008, 1e-6);
-  EXPECT_LT(record.ShareOfTime(end + 30s), 0.001);
 }
 
 }  // namespace

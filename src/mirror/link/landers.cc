@@ -45,21 +45,23 @@ bool Landers::CanTake(LogId log, std::span<const LogId> streams) {
   return Choose(log, streams).has_value();
 }
 
-// All of the node's logs avoid a lander together, or they would need two messages a tick.
-std::optional<LogId> Landers::Choose(LogId log, std::span<const LogId> streams) {
+bool Landers::IsBetter(const Lander& lander, const Lander& earlier_choice) {
+  if (lander.is_silent() != earlier_choice.is_silent()) return earlier_choice.is_silent();
   const Instant now = Now();
+  if (lander.trips.IsQuickerThan(earlier_choice.trips, now)) return true;
+  if (earlier_choice.trips.IsQuickerThan(lander.trips, now)) return false;
+  return earlier_choice.trips.stalled_at() > std::max(lander.trips.stalled_at(), now - kAvoidedFor);
+}
+
+// All of the node's logs choose alike, or they would need two messages a tick.
+std::optional<LogId> Landers::Choose(LogId log, std::span<const LogId> streams) {
   std::optional<LogId> best;
-  std::pair<bool, Instant> best_rank;
   for (const LogId stream : streams) {
     const Lander& lander = LanderOf(stream);
     const auto failed = lander.failed_until.find(log);
-    if (lander.address.empty() || (failed != lander.failed_until.end() && now < failed->second)) {
-      continue;
-    }
-    const std::pair rank(lander.is_silent(), std::max(lander.avoided_until, now));
-    if (best && rank >= best_rank) continue;
-    best = stream;
-    best_rank = rank;
+    const bool has_failed = failed != lander.failed_until.end() && Now() < failed->second;
+    if (lander.address.empty() || has_failed) continue;
+    if (!best || IsBetter(lander, LanderOf(*best))) best = stream;
   }
   return best;
 }
@@ -87,7 +89,8 @@ bool Landers::WantsEarlyCopy(const Landing& landing, const Lander& first, const 
   // An operator who limits the rate has said that bytes are scarce.
   if (peer_.bytes_per_second != 0 || second.is_silent()) return false;
   if (!budget.HasRoom(1ms * landing.request.parcel.lag_ms)) return false;
-  return Now() < second.warms_until || budget.IsWorthEarlyCopies(first.stalls.ShareOfTime(Now()));
+  return Now() < second.warms_until ||
+         budget.IsWorthEarlyCopies(first.trips.StalledShareOfTime(Now()));
 }
 
 // An idle connection is closed, and the stream may have moved. A new connection also sends only ten
@@ -130,7 +133,7 @@ Task<> Landers::Deliver(std::weak_ptr<Landing> weak, LogId stream) {
   const std::shared_ptr<Lander> lander = streams_[stream].lander;
   const Instant sent_at = lander->last_sent_at = Now();
   const Instant crossed_at = sent_at + weak.lock()->request.time_to_cross;
-  const Instant usually_at = crossed_at + timer_.Usual();
+  const Duration usual = timer_.Usual();
   const Duration patience =
       timer_.GiveUpAfter(weak.lock()->request.has_many_logs) - timer_.HedgeAfter();
   Bundler::Parcel parcel = weak.lock()->request.parcel;
@@ -149,9 +152,9 @@ Task<> Landers::Deliver(std::weak_ptr<Landing> weak, LogId stream) {
   bool is_overdue = false;
   const auto hedge = [&] {
     if (Now() < alike_until()) return alike_until();
-    is_overdue = true;
     lander->overdue_copy = std::max(lander->overdue_copy, sent_at);
     const LandingPtr landing = still_awaited();
+    if (!std::exchange(is_overdue, true) && landing) ++landing->overdue;
     return landing ? Hedge(landing) : kNever;
   };
   const auto give_up = [&] {
@@ -167,14 +170,18 @@ Task<> Landers::Deliver(std::weak_ptr<Landing> weak, LogId stream) {
     lander->answered_copy = sent_at;
     lander->answered_at = Now();
   }
-  if (is_overdue && lander->stalls.NoteAnswer(usually_at, Now())) {
-    lander->avoided_until = Now() + kAvoidedFor;
-  }
+  const Duration trip = std::max(Now() - crossed_at, Duration{});
+  // A refusal is quick, and says nothing of how soon the lander commits.
+  if (held.ok() || is_overdue) lander->trips.NoteTrip(trip, timer_.Usual(), Now());
+  // If it never fell overdue, it was this node that stalled.
+  if (is_overdue) lander->trips.NoteOverdue(trip - usual, Now());
   if (!held.ok()) {
     lander->failed_until[log] = Now() + kFailedFor;
     if (lander == streams_[stream].lander) Seek(stream);
   }
   const LandingPtr landing = still_awaited();
+  if (is_overdue && !landing) link_.copies().NoteOvertaken();
+  if (landing && held.ok() && landing->overdue > 1) link_.copies().NoteBothOverdue();
   if (landing && held.ok()) NoteLanded(*landing, Now() - sent_at, *held);
   if (landing && !held.ok()) NoteFailure(landing, held.error());
 }

@@ -3,16 +3,16 @@
 #include "cluster/members/records/peer.h"
 #include "log/commit/hedging.h"
 #include "mirror/link/bundler.h"
-#include "mirror/link/stall_record.h"
+#include "mirror/link/trip_record.h"
 
 namespace harbor {
 
 class PeerLink;
 
-// Gets batches to a peer's landers, for all who ship from this node. Each goes to one lander, and
-// to a second if that fails or is late. While the first has been stalling and the link has room, it
-// goes to both at once. All of that decides only how soon a batch is durable: a grant lets any of
-// its streams take any batch, any number of times. See journal/second-copies.md.
+// Gets batches to a peer's landers, for all who ship from this node. Each goes to the quicker
+// lander, and to a second if that fails or is late. While the first has been stalling and the link
+// has room, it goes to both at once. All of that decides only how soon a batch is durable: a grant
+// lets any of its streams take any batch, any number of times. See journal/second-copies.md.
 class Landers {
  public:
   // It must outlive this.
@@ -47,8 +47,7 @@ class Landers {
     Instant overdue_copy = Instant::min();
     Instant answered_copy = Instant::min();
     Instant answered_at{};
-    Instant avoided_until{};
-    StallRecord stalls;
+    TripRecord trips;
     Instant warms_until = Instant::min();
     Instant last_sent_at = Instant::min();
 
@@ -61,13 +60,15 @@ class Landers {
   struct Landing {
     Request request;  // With the streams that are yet to be tried.
     Instant began_at = Now();
-    size_t under_way = 0;
+    size_t under_way = 0;  // Copies, as is the next.
+    size_t overdue = 0;
     Future<Duration> outcome;
     Scope awaiting_turns;  // At the rate limit.
   };
   using LandingPtr = std::shared_ptr<Landing>;
 
   Lander& LanderOf(LogId stream) { return *streams_[stream].lander; }
+  static bool IsBetter(const Lander& lander, const Lander& earlier_choice);
   std::optional<LogId> Choose(LogId log, std::span<const LogId> streams);
   std::optional<LogId> ChooseNext(const Landing& landing);
   bool WantsEarlyCopy(const Landing& landing, const Lander& first, const Lander& second);

@@ -1,10 +1,7 @@
 #pragma once
 
-#include <algorithm>
-#include <optional>
-#include <utility>
-
 #include "core/runtime/loop.h"
+#include "mirror/link/standing_delay.h"
 
 namespace harbor {
 
@@ -17,45 +14,23 @@ class LinkRoom {
 
   // `on_link` is a batch's round trip, less the time that the peer held it.
   void NoteReceipt(Instant sent_at, Duration on_link, Instant now) {
-    if (now >= period_began_ + kMemory) {
-      earlier_best_ = std::exchange(best_, on_link);
-      period_began_ = now;
-    }
-    best_ = std::min(best_, on_link);
-    if (on_link <= std::min(best_, earlier_best_) + kLeastQueue) return slow_.reset();
-    if (!slow_) slow_ = {sent_at, now};
+    queue_.NoteTrip(sent_at, on_link, now);
     const bool is_on_trial = now < full_until_ + kMemory;
-    const Duration spell = is_on_trial ? kLeastSpellOnTrial : kLeastSpell;
-    if (++slow_->receipts < kLeastReceipts || sent_at < slow_->sent_at + spell ||
-        now < slow_->heard_at + spell) {
-      return;
-    }
+    if (!queue_.HasStoodFor(is_on_trial ? kLeastSpellOnTrial : kLeastSpell)) return;
     if (HasRoom(now)) pause_ = is_on_trial ? std::min(4 * pause_, kLongestPause) : kFirstPause;
     full_until_ = now + pause_;
   }
 
  private:
-  // Receipts that were all slow.
-  struct Spell {
-    Instant sent_at;  // Of the first, as is the next.
-    Instant heard_at;
-    int receipts = 0;
-  };
-
   static constexpr Duration kLeastQueue = 20ms;
   static constexpr Duration kLeastSpell = 200ms;
   // A link with little to spare takes many times as long to work off a queue as to build it.
   static constexpr Duration kLeastSpellOnTrial = 40ms;
-  static constexpr int kLeastReceipts = 4;
   static constexpr Duration kFirstPause = 1s;
   static constexpr Duration kLongestPause = 64s;
-  // A trip that has not been shorter for one or two of these is taken for the link's length.
   static constexpr Duration kMemory = 10s;
 
-  Duration best_ = 1h;
-  Duration earlier_best_ = 1h;
-  Instant period_began_ = Instant::min();
-  std::optional<Spell> slow_;
+  StandingDelay queue_{kLeastQueue, kMemory};
   Duration pause_ = kFirstPause;
   Instant full_until_ = Instant::min();
 };

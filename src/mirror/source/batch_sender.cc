@@ -86,7 +86,8 @@ size_t BatchSender::FullBatchBytes() const {
 }
 
 Task<Chunk> BatchSender::NextChunk(Position term_end, size_t& raw_bytes) {
-  std::vector<RunPtr> runs = co_await reader_->Read(terms_->next, FullBatchBytes());
+  std::vector<RunPtr> runs =
+      co_await reader_->Read(terms_->next, in_flight_->Capped(FullBatchBytes()));
   std::erase_if(runs, [term_end](const RunPtr& run) { return run->first > term_end; });
   uint64_t patched = 0;
   std::erase_if(runs, [&](const RunPtr& run) {

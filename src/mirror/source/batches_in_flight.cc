@@ -1,5 +1,7 @@
 #include "mirror/source/batches_in_flight.h"
 
+#include "core/runtime/ticks.h"
+
 namespace harbor {
 namespace {
 
@@ -9,7 +11,11 @@ constexpr CallOptions kBatchCall{Priority::kCommit, 5min};
 // The backlog of a short stall still lands, since a fault is no time to depend on the sink.
 constexpr size_t kMostLandedPerSecond = 1 * kMiB;
 constexpr size_t kLandedBySmallSite = 4 * kMiB;
-constexpr Duration kLongestBurst = 250ms;
+constexpr Duration kLongestBurst = 1s;
+// So that a backlog goes in batches that a lander takes. Before compression.
+constexpr size_t kFullLandingBytes = 128 * kKiB;
+// Beyond the link's usual trip. The sink paces its commits, and each takes two rounds.
+constexpr Duration kSinkMargin = 35ms;
 // Each change of way repeats some bytes or costs the sink a collection.
 constexpr Duration kStayWithSink = 500ms;
 // The receipts of the node's other logs refill the budget for copies.
@@ -27,21 +33,13 @@ void BatchesInFlight::Send(Batch batch, size_t raw_bytes, Credit::Loan large_tur
   HARBOR_CHECK(sent_through_ < batch.chunk.first && batch.chunk.first <= last);
   sent_through_ = last;
   const size_t bytes = batch.chunk.bytes.size();
-  paid_until_ =
-      std::clamp(paid_until_, Now(), Now() + kLongestBurst) +
-      Duration(bytes * 1'000'000 / std::max(kMostLandedPerSecond, kLandedBySmallSite / site_logs_));
   const bool is_large = bytes > kMaxLandingBytes || raw_bytes > kMostKeptBytes;
-  if (is_large || paid_until_ > Now() + kLongestBurst) {
-    land_from_ = Now() + kStayWithSink;
-  }
-  bool may_land = !is_large && lands() && batch.term.id == grant_.term;
-  if (may_land) {
-    link_.landers().Prepare(peer_, grant_.streams);
-    may_land = link_.landers().CanTake(batch.route.log, grant_.streams);
-  }
+  if (!IsWithinLandingRate(paid_until_, bytes) || is_large) land_from_ = Now() + kStayWithSink;
+  const bool may_land = !is_large && lands() && HasLanderFor(batch);
   const Sent sent{last, batch.chunk.first_time_ms, raw_bytes, Now()};
   flying_.push_back(std::make_shared<Flying>(sent, std::move(large_turn), std::move(batch)));
   flying_.back()->bytes = bytes;
+  flying_.back()->is_large = is_large;
   flying_.back()->base = std::move(base);
   raw_bytes_ += raw_bytes;
   if (may_land) {
@@ -49,6 +47,38 @@ void BatchesInFlight::Send(Batch batch, size_t raw_bytes, Credit::Loan large_tur
   } else {
     SendToSinkThrough(last);
   }
+}
+
+size_t BatchesInFlight::Capped(size_t batch_bytes) const {
+  return lands() ? std::min(batch_bytes, kFullLandingBytes) : batch_bytes;
+}
+
+bool BatchesInFlight::IsWithinLandingRate(Instant& paid_until, size_t bytes) const {
+  const size_t rate = std::max(kMostLandedPerSecond, kLandedBySmallSite / site_logs_);
+  const Instant most = Now() + kLongestBurst;
+  paid_until = std::clamp(paid_until, Now(), most) + Duration(bytes * 1'000'000 / rate);
+  return paid_until <= most;
+}
+
+bool BatchesInFlight::HasLanderFor(const Batch& batch) {
+  if (!grant_ || batch.term.id != grant_.term) return false;
+  link_.landers().Prepare(peer_, grant_.streams);
+  return link_.landers().CanTake(batch.route.log, grant_.streams);
+}
+
+// A log's first batches after a move have no grant, and a busy log's go to the sink by choice. One
+// slow node would hold those up, where either lander could take them.
+Instant BatchesInFlight::LandBesideSink(const FlyingPtr& flying) {
+  const Instant late_at = flying->sent.at + link_.copies().LateAlikeUntil() + kSinkMargin;
+  if (Now() < late_at) return late_at;
+  if (flying->is_large || peer_.bytes_per_second != 0 || HasLanded(*flying)) return kNever;
+  const Duration lag = 1ms * flying->batch->lag_ms;
+  if (flying->landing || flying->tried == grant_.id || !HasLanderFor(*flying->batch) ||
+      !link_.copies().IsClear() || !link_.copies().Spend({flying->bytes, flying->sent.at, lag})) {
+    return NextTick(kBudgetInterval);
+  }
+  if (IsWithinLandingRate(copies_paid_until_, flying->bytes)) scope_.Spawn(LandOrSendOn(flying));
+  return kNever;
 }
 
 // A limit suggests a link that is not much quicker, where a batch is late only because of the bytes
@@ -66,7 +96,7 @@ Task<> BatchesInFlight::LandOrSendOn(FlyingPtr flying) {
   const Batch& batch = *flying->batch;
   HARBOR_CHECK(grant_ && batch.term.id == grant_.term);
   const GrantId grant = grant_.id;
-  flying->landing = grant;
+  flying->landing = flying->tried = grant;
   ++flying->copies;
   Landers::Request request{
       .parcel = {.route = batch.route,
@@ -123,8 +153,12 @@ Task<> BatchesInFlight::UntilLanded(const Flying& flying) {
 Task<bool> BatchesInFlight::AwaitTurnAtSink(Flying& flying) {
   // Under an earlier grant, the copy that is under way will not count.
   const auto may_land = [&] { return flying.landing == grant_.id && !HasLanded(flying); };
-  const CopyBudget::Late late{flying.bytes, flying.sent.at, 1ms * flying.batch->lag_ms};
-  while (may_land() && !link_.copies().Spend(late)) {
+  const auto has_budget = [&] {
+    // The sink takes them in order, so only the oldest is worth an overdraft.
+    return link_.copies().Spend({flying.bytes, flying.sent.at, 1ms * flying.batch->lag_ms,
+                                 &flying == flying_.front().get()});
+  };
+  while (may_land() && !has_budget()) {
     co_await answered_.WaitFor(kBudgetInterval);
   }
   if (HasLanded(flying)) co_return false;
@@ -155,7 +189,9 @@ Task<> BatchesInFlight::CallSink(FlyingPtr flying) {
   if (flying->sent.raw_bytes > kMostKeptBytes) flying->batch.reset();
   turn.reset();
   const Instant asked = Now();
-  auto receipt = co_await Try(std::move(call));
+  auto receipt = co_await AwaitOrHedge(
+      std::move(call), asked + kSinkMargin, [&] { return LandBesideSink(flying); }, kNever,
+      [] { return kNever; });
   if (receipt.ok()) {
     *bytes_sent_ += bytes;
     flying->sent.on_link = TimeOnLink(Now() - asked, 1us * receipt->held_us);

@@ -6,8 +6,8 @@
 namespace harbor {
 
 // The batches of one conversation with a sink that no watermark covers yet. A small one goes to the
-// landers, and to the sink itself if they will not do. While a copy
-// is still under way, another needs room in the link's CopyBudget.
+// landers if it can, and any other to the sink itself. If either way is late, it takes the other
+// too. While a copy is still under way, another needs room in the link's CopyBudget.
 class BatchesInFlight {
  public:
   struct Sent {
@@ -43,6 +43,8 @@ class BatchesInFlight {
   const Sent* oldest() const { return flying_.empty() ? nullptr : &flying_.front()->sent; }
   // Whether the next batch is likely to go to a lander.
   bool lands() const { return grant_ && Now() >= land_from_; }
+  // The most that the next batch should have, if the window allows `batch_bytes`.
+  size_t Capped(size_t batch_bytes) const;
   // Whether the sink itself has a batch that it has not answered.
   bool awaits_sink() const { return sink_calls_.size() > 0; }
   // When the peer's rate limit last held up the oldest batch. That is no silence of the peer's.
@@ -58,10 +60,12 @@ class BatchesInFlight {
     std::optional<Batch> batch;     // A large one is kept only until it is sent.
     std::optional<GrantId> landed;  // Under which a lander has confirmed it.
     size_t bytes = 0;               // On the link.
+    bool is_large = false;          // For a lander.
     size_t copies = 0;
     bool awaits_turn = false;  // At the peer's rate limit.
     Instant held_until{};
     std::optional<GrantId> landing;  // Under which a copy is on its way to a lander.
+    std::optional<GrantId> tried;    // Under which one last was.
     bool at_sink = false;
     std::optional<Error> failure;  // The sink's.
     Added<RelayBase> base;
@@ -69,6 +73,11 @@ class BatchesInFlight {
   using FlyingPtr = std::shared_ptr<Flying>;
 
   bool HasLanded(const Flying& flying) const { return grant_ && flying.landed == grant_.id; }
+  // Charges the bytes either way.
+  bool IsWithinLandingRate(Instant& paid_until, size_t bytes) const;
+  bool HasLanderFor(const Batch& batch);
+  // For a batch that the sink has yet to answer. Yields when to try again.
+  Instant LandBesideSink(const FlyingPtr& flying);
   Duration TimeToCross() const;
   // Ends once the batch has landed, or is on its way to the sink.
   Task<> LandOrSendOn(FlyingPtr flying);
@@ -91,6 +100,7 @@ class BatchesInFlight {
   Position taken_through_ = 0;
   Grant grant_;
   Instant paid_until_{};  // When all that was sent would have gone at the rate that may land.
+  Instant copies_paid_until_{};  // The same, for what lands beside the sink.
   Instant land_from_{};
   Instant copy_paid_at_{};  // The last one for the sink, at the peer's rate limit.
   Signal answered_;

@@ -130,6 +130,73 @@ TEST(EarlyCopies, DoNotSlowCatchingUp) {
   pair.Finish();
 }
 
+TEST(SlowLander, LosesItsSendersToAQuickerOneThoughTheLinkHasNoRoomForBoth) {
+  StutteringLander pair;
+  pair.LeaveRoomFor(1.5);
+  const Duration healthy = pair.WorstLagFor(3s);
+  size_t to_slow = 0;
+  size_t to_quick = 0;
+  pair.intercept = [&, count = pair.intercept](const Message& message) {
+    Fate fate = count(message);
+    to_quick += LandsIn(message, kSecondStream) ? 1 : 0;
+    if (LandsIn(message, kFirstStream)) ++to_slow, fate.delay = 30ms;
+    return fate;
+  };
+  pair.WriteFor(15s);
+  to_slow = to_quick = 0;
+  EXPECT_LT(pair.WorstLagFor(10s), healthy + 25ms);
+  EXPECT_LT(to_slow, to_quick / 10);
+  pair.Finish();
+}
+
+// Every batch for the log's owner on DR takes so much longer.
+void SlowTheSinks(LoadedPair& pair, Duration delay) {
+  pair.intercept = [delay, count = pair.intercept](const Message& message) {
+    Fate fate = count(message);
+    if (message.method == Batch::kMethod && message.reply == nullptr) fate.delay = delay;
+    return fate;
+  };
+}
+
+TEST(SlowSink, DoesNotHoldUpTheBacklogOfAShortCut) {
+  LoadedPair pair(5, 2'000'000);
+  pair.WriteFor(3s);
+  SlowTheSinks(pair, 1s);
+  const Instant ends_at = Now() + 1200ms;
+  pair.intercept = [ends_at, slow = pair.intercept](const Message& message) {
+    Fate fate = slow(message);
+    if (CrossesLink(message)) fate.delay += std::max(ends_at - Now(), Duration{});
+    return fate;
+  };
+  pair.WriteFor(1500ms);
+  for (int look = 0; look < 20; ++look) {
+    ASSERT_LT(pair.WorstLag(), 200ms) << look;
+    pair.WriteFor(100ms);
+  }
+  pair.Finish();
+}
+
+TEST(SlowSink, OfABusyLogIsPassedByTheLanders) {
+  LoadedPair pair(1, 6'000'000);
+  pair.WriteFor(4s);
+  const Instant ends_at = Now() + 400ms;
+  size_t delayed = 0;
+  pair.intercept = [&, count = pair.intercept](const Message& message) {
+    Fate fate = count(message);
+    if (message.method == Batch::kMethod && message.reply == nullptr && Now() < ends_at) {
+      ++delayed;
+      fate.delay = ends_at - Now();
+    }
+    return fate;
+  };
+  for (int look = 0; look < 50; ++look) {
+    pair.WriteFor(10ms);
+    ASSERT_LT(pair.WorstLag(), 200ms) << look;
+  }
+  EXPECT_GT(delayed, 10);
+  pair.Finish();
+}
+
 TEST(SecondLander, IsCalledNowAndThenSoThatItsConnectionStaysOpen) {
   Scenario scenario;
   scenario.AwaitWatermark(scenario.Write());
