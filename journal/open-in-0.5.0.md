@@ -11,7 +11,7 @@ A study listed 29 of them. This is their state on the day that their fixes lande
 | `settle-outage` expires keys early. | Fixed: [it is gone](nobody-settles-an-outage.md). | |
 | A standby is read short while its source knows better. | [Fixed](doubts.md#arrears). | It gives errors instead, [also once that source has died](bugs/standby-that-was-told-of-a-loss-is-promoted.md). |
 | Emptied nodes found a cluster beside absent data. | [Fixed](bugs/recover-chooses-between-two-clusters.md). | |
-| A site that is put back serves its past. | A limit with nothing in reach. [Twin owners](bugs/former-owner-moves-its-twins-pointer.md) and [a slow link](bugs/slow-link-delays-a-late-witness.md) are fixed. | **Open** where a round trip of 2 s lets no connection be made\*, after `recover --force`, and beside a later receiver. |
+| A site that is put back serves its past. | A limit with nothing in reach. [Twin owners](bugs/former-owner-moves-its-twins-pointer.md) and [a slow link](bugs/slow-link-delays-a-late-witness.md) are fixed. | **Open** where a round trip of over 2.5 s lets no answer through\*, after `recover --force`, and beside a later receiver. |
 | `SCAN` misses keys after a log moves. | [Fixed](scans-repeat.md). | A slot map over an hour old is outside the promise. |
 | A peer that never heard of its pause is promoted without a warning. | Fixed with a witness. | A limit without one. |
 | A resent command counts twice. | A limit. | |
@@ -43,8 +43,7 @@ Testers found new bugs in several of the larger fixes within the hour, so more r
 | --- | --- |
 | `witness remove --force` leaves the old pact grantable, and a `promote` that is killed in its wait leaves no site serving. | [Both are fixed](failover.md). |
 | An export that 0.4.1 wrote during an unmeasured outage can replay a deadline early.\* | [Found by a tester](testing-time-and-scans-0.5.0.md). |
-| Catch-up after a 2 s cut of a tight link took 12, 14 and 16 s on real TCP, where the link needs 7.4. | The aim is 1.25 times. The machine was crowded. |
-| On real TCP, no connection is made at a round trip of 2 s or more.\* | Three fixed times in `tls_channel.cc` must grow together. |
+| Catch-up after a 2 s cut of a tight link [takes 10 to 13 s](second-copies.md#results) on real TCP, where the link needs 7.4. | The aim is 1.25 times. The machine was crowded. |
 | Before finalizing, `SCAN` fails for an hour after a start or a move. | 0.4.1 answered, but could miss keys. |
 | etcd keeps an empty key for each log and past owner. | Nothing deletes it. |
 
