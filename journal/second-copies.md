@@ -44,7 +44,7 @@ Only the last tenth of the bytes can be spared. Short stalls are the better evid
 
 ## Results
 
-`bench/stall_lag.py healthy slow noisy` on a quiet machine of 32 cores, in three turns. Both builds ship before replying. The later one has all of the above, and [18 holders](more-late-holders.md).
+`bench/stall_lag.py healthy slow noisy` on a quiet machine of 32 cores, in three turns. Both builds ship before replying. The later one has all of the above, and [18 holders](more-late-holders.md), which were taken out afterwards.
 
 | | ca7e571d | With these changes |
 | --- | --- | --- |
