@@ -123,10 +123,14 @@ std::optional<Position> UnnamedLoss(const DirectoryState& state, Position last) 
   return went_on && !state.history.HasLossAfter(after) ? state.accepted_end : std::nullopt;
 }
 
-// Brings the terms and settings of a log that ends at `last` up to date.
-void BeginEpoch(const LogContext& context, DirectoryState& state, Position last) {
+// Brings the terms and settings of a log up to date. Its own extents end at `last`, and what has
+// landed under its grant at `landed`, which is 0 if nothing follows them.
+void BeginEpoch(const LogContext& context, DirectoryState& state, Position last, Position landed) {
   if (context.consent()) state.accepted_end = last;
-  state.DropTermsAfter(last);
+  const Position end = std::max(last, landed);
+  state.DropTermsAfter(end);
+  // It was made with a term that got no entry, so no receipt has named it.
+  if (state.grant && state.grant.term != state.history.IdAt(end)) state.grant = {};
   const Settings latest = context.cluster.settings().OfLog(context.claim.log());
   const bool may_bind = context.consent().loss == AcceptedLoss::kWholeLog ||
                         !IsPromotedUnfilled(context, state, last);
@@ -173,7 +177,7 @@ Task<TakenOver> OpenForWrites(LogContext& context, Inheritance found, Writer fir
   const Position landed = found.landed.empty() ? 0 : found.landed.back().last;
   state.committed = std::max(segment.last, context.unsure.SureThrough(landed));
   context.SetMark(state.committed);
-  BeginEpoch(context, state, segment.last);
+  BeginEpoch(context, state, segment.last, landed);
   AdoptFamily(context, state);
   RecordLossOfStream(context, !found.pointer, state);
 

@@ -58,6 +58,7 @@ Task<SinkState> Sink::Describe(Probe probe) {
   }
   if (probe.time && open_log_.state().settings.TakesEntries()) HearSource(open_log_, *probe.time);
   std::optional<std::string> damage = open_log_.landed.WhyUnsound();
+  Position durable = 0;
   if (!damage) {
     // Below full width the log's tail is not stored widely enough to be claimed.
     open_log_.context.RequireWritable();
@@ -66,7 +67,7 @@ Task<SinkState> Sink::Describe(Probe probe) {
            open_log_.context.standing.Describe());
     }
     if (!probe.to_join.empty()) co_await JoinReign(open_log_, probe.to_join, probe.news);
-    co_await SettleEnd();
+    durable = co_await SettleEnd();
     if (probe.confirmed) lacks_.Note(*probe.confirmed);
     const bool is_lack_stored = co_await lacks_.AwaitStored(Now() + kLongestWaitForEtcd);
     // Last, so that no answer shows the reign as followed without it.
@@ -77,7 +78,7 @@ Task<SinkState> Sink::Describe(Probe probe) {
     damage = open_log_.landed.WhyUnsound();
     if (!is_lack_stored) damage = "it has lost entries, and waits for its etcd to record that";
   }
-  const Position last = open_log_.entries.stored();
+  const Position last = std::max(durable, open_log_.entries.stored());
   const DirectoryState& state = open_log_.state();
   const Term* term = state.history.At(last);
   Seed seed = state.seed;
@@ -121,21 +122,15 @@ bool Sink::LacksRoomAfter(Position last) const {
   return needs_room ? !HasRoom(cluster) : !HasRoomForDeletes(cluster);
 }
 
-// Returns once all that has arrived or landed is stored.
-Task<> Sink::SettleEnd() {
+// Yields an end that may be claimed, and that covers all that has arrived or landed.
+Task<Position> Sink::SettleEnd() {
   // A source that hears of an end before a batch that has arrived would send it all again.
   const Instant give_up = Now() + kLongestProbeWait;
   for (const uint64_t ahead = taken_;
        !unanswered_.empty() && *unanswered_.begin() <= ahead && Now() < give_up;) {
     co_await answers_.Wait(give_up);
   }
-  co_await open_log_.ConfirmLast();
-  // A lander below full width shows entries that may not be claimed until they are stored here.
-  if (open_log_.context.standing.IsHeldUp() &&
-      open_log_.entries.stored() < open_log_.entries.last()) {
-    Fail(Fault::kUnavailable, "the peer cannot commit: {}", open_log_.context.standing.Describe());
-  }
-  co_await open_log_.entries.Store();
+  co_return co_await open_log_.landed.ConfirmDurable();
 }
 
 std::optional<SinkTime> Sink::Answer(const CheckIn& check_in) {
@@ -232,8 +227,15 @@ Task<Committer::Part> Sink::Admit(Batch batch, uint64_t number) {
     while (*unanswered_.begin() < number) {
       co_await answers_.Wait();
     }
-    co_await open_log_.landed.Revoke();
+    co_await open_log_.landed.DrainForNewTerm();
   }
+  auto part = co_await Try(AdmitAtEnd(std::move(batch)));
+  // The batch began no term after all.
+  if (open_log_.landed.is_revoking()) co_await open_log_.landed.Revoke();
+  co_return std::move(*part);
+}
+
+Task<Committer::Part> Sink::AdmitAtEnd(Batch batch) {
   const auto [end, end_time_ms] = committer_.end();
   sources_.RequireSender(batch.route);
   CheckFollows(open_log_.state(), end, batch);
@@ -271,7 +273,7 @@ Task<Committer::Part> Sink::Admit(Batch batch, uint64_t number) {
     Edit edit{.term = std::move(term),
               .origin = sources_.OriginAfter(source, batch.filter),
               .sole_source = sources_.HasOther(source) ? ClusterId{} : source};
-    co_await open_log_.directory->Commit(std::move(edit)).Get();
+    co_await open_log_.landed.BeginTerm(std::move(edit));
   }
   // Decompressing and the term's edit let other tasks run.
   const DirectoryState& state = open_log_.state();
@@ -287,7 +289,7 @@ Task<> Sink::Run() {
     }
     co_await open_log_.applier.AwaitSmallBacklog();
     if (waiting_.front().large_place) co_await large_turn_.Take();
-    co_await TakeFirst();
+    co_await TakeNext();
     if (large_turn_.held()) {
       co_await committer_.AwaitIdle();
       co_await large_turn_.End();
@@ -295,8 +297,20 @@ Task<> Sink::Run() {
   }
 }
 
-Task<> Sink::TakeFirst() {
-  Committer::Place place = co_await committer_.Enter();
+Task<> Sink::TakeNext() {
+  const Committer::Place place = co_await committer_.Enter();
+  const auto last_term = [this] { return open_log_.state().history.IdAt(UINT64_MAX); };
+  const TermId before = last_term();
+  co_await TakeFirst(place);
+  if (last_term() == before || large_turn_.held()) co_return;
+  // Those that waited for a new term share its first commit, even if another wants the turn.
+  for (size_t left = waiting_.size();
+       left > 0 && !waiting_.front().large_place && committer_.room() > 0; --left) {
+    co_await TakeFirst(place);
+  }
+}
+
+Task<> Sink::TakeFirst(Committer::Place place) {
   Waiting first = std::move(waiting_.front());
   waiting_.pop_front();
   waiting_bytes_ -= first.batch.chunk.bytes.size() + sizeof(Waiting);

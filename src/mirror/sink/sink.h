@@ -49,15 +49,17 @@ class Sink {
   };
 
   Task<SinkState> Describe(Probe probe);
-  Task<> SettleEnd();
+  Task<Position> SettleEnd();
   bool WantsGoal() const;
   bool LacksRoomAfter(Position last) const;
   bool MustAwaitOtherLogs() const;
   void NoteLag(int64_t lag_ms);
   Task<> Run();
-  Task<> TakeFirst();
+  Task<> TakeNext();
+  Task<> TakeFirst(Committer::Place place);
   Task<size_t> CountHarmless(RunPtr run);
   Task<Committer::Part> Admit(Batch batch, uint64_t number);
+  Task<Committer::Part> AdmitAtEnd(Batch batch);
   Task<> CommitAndAnswer(Committer::Place place, Committer::Part part, Position last,
                          Waiting waiting);
   void Reply(Waiting& waiting, Result<BatchReceipt> receipt);

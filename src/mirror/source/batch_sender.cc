@@ -342,9 +342,8 @@ Task<> BatchSender::FollowSink() {
 Task<> BatchSender::DrainDoor() {
   const Instant pause_at = Now() + kDoorDrainTime;
   while (in_flight_->awaits_sink()) {
-    if (StalledFor() >= link_.LateAfter(2 * kSinkIsLate)) {
-      Fail(Fault::kUnreachable, "the peer's node is silent");
-    }
+    // The door or the sink is slow. All goes again, in order, and a new probe would only wait.
+    if (StalledFor() >= link_.LateAfter(2 * kSinkIsLate)) break;
     changing_address_ = Now() >= pause_at;
     co_await window_changed_.WaitFor(kSinkIsLate);
   }
