@@ -72,6 +72,6 @@ That is 1.9 to 2.2 times a Kvrocks that syncs, and 1.1 to 1.4 times one that doe
 - **A standby's read still makes three rounds:** one at each of two landers, and the owner's. A lander could take its next commit as its proof. The owner's round looks needless if every lander answers that the grant is open, since an heir collects from all of them first. That needs `landing.pml` to cover rests and losses.
 - **A promoted site's cold read is a call,** 0.8 for each `GET`, since a tick's few blocks are on different holders.
 
-## A test that now fails
+## A test that this made fail
 
-`OneSaturatedDisk.ShunsNoNode`, in its first shape, fails at its one seed since reads changed their timing. Two nodes are shunned 9 s after a burst, as it leaves the window of 40 periods. That fits the case which [its bug](bugs/overload-on-one-saturated-disk.md) left open, and which 1 seed of 60 met before. The test is unchanged, and the fault is not mended.
+`OneSaturatedDisk.ShunsNoNode`, in its first shape, failed at its one seed once reads changed their timing. Two nodes are shunned 9 s after a burst, as it leaves the window of 40 periods. That fits the case which [its bug](bugs/overload-on-one-saturated-disk.md) left open, and which 1 seed of 60 met before. The test is unchanged, and that fault has since been mended.
