@@ -127,3 +127,13 @@ One run of 140 s each, the new build first, with six faults and no reads. DR's m
 2. **The collapse is seen here too, and placing by load had not ended it.** Most hosts had a quarter of their time left. One rose to 56% stolen, did 7,100 of its 10,000 requests a second for the whole 30 s, and gave up no log.
 
 DR had all 34 million covered writes of the new build's runs. Those of 0.4.1 were not read back. The machines cost 21 core-hours.
+
+## The full size again
+
+Written beforehand. Since the tenth, nodes choose the quicker lander and go around a slow sink, a change of term takes fewer commits, landers keep to calm hosts, heirs are kept warm, and reads are cheap. The first table's tail was ten times a tenth's, so only the full size can say:
+
+1. What is left of that tail, and what makes it now?
+2. Do these machines carry one read for ten writes?
+3. Does a starved host of the promoted site now give up its logs?
+
+The cluster and the schedule are those of the first table. A run of 50 s with reads follows.
