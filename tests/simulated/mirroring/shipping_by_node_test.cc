@@ -133,6 +133,9 @@ TEST(ShippingByNode, ABatchThatIsRefusedInABundleDoesNotCount) {
   Scenario scenario(PairOf(4, 6, 16));
   AwaitMirrored(scenario, scenario.primary());
   scenario.clients().Start(500us);
+  // Otherwise logs that commit to their own stripes seldom share a message.
+  scenario.RunFor(1s);
+  ShipInRounds(scenario);
   size_t partly_refused = 0;
   scenario.intercept = [&](const Message& message) {
     if (message.method == Land::kMethod && message.reply != nullptr && message.reply->ok()) {
