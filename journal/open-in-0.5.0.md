@@ -49,11 +49,33 @@ Testers found new bugs in several of the larger fixes within the hour, so more r
 
 ## Not checked, and not done
 
-- **Nothing was measured for speed.** Shipping's window, the detours, the witness and the claimant's key all landed without a benchmark, so the next comparison with 0.4.1 must look for their cost.
+- The fixes of the wrong answers were timed only together, three runs each on a quiet machine (`bench/targets.py healthy kill --fill 0.2 --seconds 8`). A write cost 71, 72 and 77 µs on 0.4.1, and 68, 80 and 74 on 69cca767.
+  The lag at an owner's kill was 143, 205 and 180 ms, and then 221, 191 and 213.
 - No tester who did not write them has run the shared window, the detours, the slow first question, the check of 0.1.0's tables, the refusal to promote a standby that was told of its loss, the check of a primary's start, or `SCAN` without etcd. The first two were read.
 - These changes have no model: the trimmer's skipped checkpoint, a stopping lander's last commit, the claimant's key, and the floor's rules for promotions and reigns.
 - The hangs of small `3x` sites, full disks, streams below full width, old peers and reseeds were not started.
 - The invented words are not renamed, `log_host.cc` is not split, rollbacks have no one interface, and the Redis client is still in the benchmark's folder.
+
+## Open after the work on lag, reads, placement and failover
+
+[Where the time goes](where-the-time-goes.md) has the figures. Much of this work landed on a machine too crowded for its authors to run every test, so the full CI was its first whole run.
+
+| What | State |
+| --- | --- |
+| The promoted site | Its write p99 is seconds on noisy machines, where the aim is 100 ms. |
+| A write's latency and CPU | Unchanged at scale. A log has one batch under way, and a stream one stripe. The watermark's probes still ask the holders, which is the primary's most frequent call. |
+| A moved log | It still waits for its owner on DR, for three commits. [The cure](heirs-and-the-sink.md) is modelled and not built. Both owners silent once cost 517 ms. |
+| Writers resume | After 120 to 166 ms for a kill, and 447 to 599 for a silence. One silence took 1,823 ms, which was not traced. |
+| Shipping before replying | It does not hold for a large burst or value, a full link or a rate limit. On a lightly loaded pair it doubles the link's bytes, and DR uses 1.5 times the CPU. Its cost in write latency beside 0.4.1 has no quiet measurement. |
+| `KeepingHistory.AFloodStopsShippingButNotTheFloorAndThenThatPasses` | It ended with no progress and full disks at 54474c83, and passes since other changes of timing. **It was not traced, so a hang may hide there.** |
+| `test_overhead.py` | DR once held 2.06 times the data, on a machine at a load of 200. Not traced. |
+| `promote` | It twice took over 40 s after a power cut in DR, on that machine. Not traced. |
+| `SCAN` with etcd down | It asks only the members in its own view, so it may miss a node that has just joined. Read, not provoked. |
+| Not built | Confirming alone while DR is away, errors for overload, encryption, and all of a split but [its map](log-map.md). |
+| Built and not landed | [14 of 18 holders](more-late-holders.md), and a build with a profile, whose gain is unmeasured ([the patch](experiments/optimized-build.patch)). |
+| No model | Warm heirs, users at both sites, the map of loads, a batch that lands beside a slow sink, and `SCAN` without etcd. |
+| No tester | Placement by load, the map of slots, warm heirs, the change of term in one commit, and going around a slow sink. |
+| Tests made narrower | Two of `ShippingByNode`, `ABatchThatIsRefusedInABundleDoesNotCount` and one of pacing now force rounds. Nothing bounds the messages and bytes of the default path. |
 
 ## Old reproductions
 

@@ -137,3 +137,8 @@ Written beforehand. Since the tenth, nodes choose the quicker lander and go arou
 3. Does a starved host of the promoted site now give up its logs?
 
 The cluster and the schedule are those of the first table. A run of 50 s with reads follows.
+
+**It did not run.** Links to three of the borrowed machines stayed dead, one of them a client, and after two minutes only seven of the 16 clients had seen DR current. I did not look into the other nine.
+To replace those machines and begin again would have cost about 150 core-hours more, so I gave them back, after 85. The list of dead links was there before I started anything, and I should have read it first.
+
+The same questions then went to a tenth, as far as that can answer them.
