@@ -1,9 +1,30 @@
 #include "cluster/members/records/user_rules.h"
 
 #include "cluster/members/records/levels.h"
+#include "cluster/members/records/pact_rules.h"
 
 namespace harbor {
 namespace {
+
+// What a change adds to its record's count. Sites that cannot reach each other cannot tell whose
+// change came last, so the one that shuts a password out must win. Any change still adds something,
+// and so outranks all that its site knew of.
+constexpr uint64_t kRemovalWeight = uint64_t{1} << 40;
+constexpr uint64_t kPasswordWeight = uint64_t{1} << 24;
+constexpr uint64_t kPrimaryWeight = uint64_t{1} << 12;
+
+uint64_t WeightOf(const Settings& own, const std::optional<UserAccount>& before,
+                  const std::optional<UserAccount>& after) {
+  const uint64_t of_site = own.TakesWrites() ? kPrimaryWeight : 1;
+  if (!after) return kRemovalWeight + of_site;
+  const bool keeps_password = before && before->password_hash == after->password_hash;
+  return keeps_password ? of_site : kPasswordWeight + of_site;
+}
+
+// A first primary follows no reign, while its standbys follow its own.
+Reign CurrentReign(const Settings& own) {
+  return own.TakesWrites() && own.followed.empty() ? OwnReign(own) : own.followed;
+}
 
 auto RankOf(const UserRecord& record) {
   return std::tuple(record.reign.Rank(), record.changes, record.id);
@@ -24,8 +45,9 @@ void RecordUser(Settings& own, const std::string& name, std::optional<UserAccoun
          "{} has recorded {} users, counting removed ones; use an earlier name again", own.name,
          kMostUserRecords);
   }
-  if (own.followed.Rank() > record.reign.Rank()) record.reign = own.followed;
-  ++record.changes;
+  const Reign reign = CurrentReign(own);
+  if (reign.Rank() > record.reign.Rank()) record.reign = reign;
+  record.changes += WeightOf(own, record.account, account);
   record.id = id;
   record.account = std::move(account);
   own.users = std::move(records);

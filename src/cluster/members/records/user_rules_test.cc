@@ -44,6 +44,67 @@ TEST(UserRules, ANewPrimaryOverridesAllThatTheOldOneChangedUnheard) {
   EXPECT_EQ(PasswordAfterMerging(old, promoted), "knowing of that");
 }
 
+// A first primary, which follows no reign, and its standby, whose ids are the parameter.
+class UserRulesInACut : public testing::TestWithParam<uint64_t> {
+ protected:
+  void Share(const std::string& password) {
+    Record(primary_, UserAccount{password});
+    standby_.users = primary_.users;
+  }
+  void Record(Settings& site, std::optional<UserAccount> account) {
+    RecordUser(site, "app", std::move(account), &site == &primary_ ? 5 : GetParam());
+  }
+  void ChangeOnlyFlags(Settings& site) {
+    for (const bool confirms : {true, false, true}) {
+      Record(site, UserAccount{.password_hash = "leaked", .confirms = confirms});
+    }
+  }
+  std::string Healed() const { return PasswordAfterMerging(primary_, standby_); }
+
+  Settings primary_{
+      .id = kFounder, .role = Role::kPrimary, .era = 1, .level = FormatLevel::kContinuity};
+  Settings standby_{.id = ClusterId{8},
+                    .role = Role::kStandby,
+                    .followed = {kFounder, 1},
+                    .level = FormatLevel::kContinuity};
+};
+
+TEST_P(UserRulesInACut, TheStandbysFlagsUndoNoNewPasswordOrRemoval) {
+  Share("leaked");
+  ChangeOnlyFlags(standby_);
+  Record(primary_, UserAccount{"new"});
+  EXPECT_EQ(Healed(), "new");
+  Record(primary_, std::nullopt);
+  EXPECT_EQ(Healed(), "removed");
+}
+
+TEST_P(UserRulesInACut, ThePrimarysFlagsUndoNoNewPassword) {
+  Share("leaked");
+  ChangeOnlyFlags(primary_);
+  Record(standby_, UserAccount{"new"});
+  EXPECT_EQ(Healed(), "new");
+}
+
+TEST_P(UserRulesInACut, NewPasswordsUndoNoRemovalUntilItIsKnown) {
+  Share("leaked");
+  for (const char* password : {"one", "two", "three"}) {
+    Record(primary_, UserAccount{password});
+  }
+  Record(standby_, std::nullopt);
+  EXPECT_EQ(Healed(), "removed");
+  primary_.users = standby_.users;
+  Record(primary_, UserAccount{"added again"});
+  EXPECT_EQ(Healed(), "added again");
+}
+
+TEST_P(UserRulesInACut, ThePrimaryWinsAmongEqualChanges) {
+  ChangeOnlyFlags(standby_);  // Of a user of the file, whose first record counts as a password.
+  Record(primary_, UserAccount{"new"});
+  EXPECT_EQ(Healed(), "new");
+}
+
+INSTANTIATE_TEST_SUITE_P(WhicheverIdIsGreater, UserRulesInACut, testing::Values(1, 9));
+
 TEST(UserRules, NothingIsRecordedBelowLevelFourOrWhileFrozenOrBeyondTheLimit) {
   Settings below = InEra(1);
   below.level = FormatLevel::kSafeguards;
