@@ -31,6 +31,8 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [An old peer stops a primary again for a loss that it accepted (open)](old-peer-stops-a-primary-for-an-accepted-loss.md)
 - [`recover` waits for a node that was off while the others restarted (open)](roll-call-is-not-renewed-below-full-width.md)
 - [A drill entered a backup by ways that no agent had noted (partly open)](drill-enters-a-backup-unnoted.md)
+- [A failover that is refused after its grant stops both sites (open)](refused-failover-stops-both-sites.md)
+- [A grant that was called off blocks a later cold start (open)](old-grant-blocks-a-cold-start.md)
 
 ## Stated limits
 

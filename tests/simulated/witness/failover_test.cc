@@ -1,6 +1,8 @@
 // Promotions that no operator makes or finishes. Witnessed checks the fence, the policy and the
 // limit on loss, in every test.
 
+#include <gtest/gtest-spi.h>
+
 #include "cluster/members/records/audit_trail.h"
 #include "node/fencing/messages.h"
 #include "testkit/simulator/console.h"
@@ -237,6 +239,96 @@ TEST(Failover, TheModeThatReportsRecordsEachOutageOnceAndChangesNothing) {
   EXPECT_EQ(AuditedAt(at, at.dr),
             std::vector<std::string>(2, "would have failed over, but only reports"));
   EXPECT_EQ(at.dr.view().settings.demotions, 0);
+}
+
+bool AcceptsCommands(ThreeSites& at, Site& site) {
+  at.witness.TakeTally(site);
+  at.RunFor(2s);
+  return at.witness.TakeTally(site).accepted > 0;
+}
+
+// The heir lags by `lag` when the primary loses the witness too. Only the witness then comes back.
+void LoseTheLinkAndBrieflyTheWitness(Automatic& at, Duration lag) {
+  at.Must(at.witness.SetFailover(at.primary, Mode::kAutomatic, 15s));
+  at.RunFor(6s);
+  at.AwaitReady(at.primary, at.dr);
+  at.fabric().Cut("primary", "dr");
+  at.RunFor(lag);
+  at.Isolate("primary");
+  at.RunFor(9s);
+  at.fabric().Heal();
+  at.fabric().Cut("primary", "dr");
+  at.RunFor(40s);
+}
+
+TEST(Failover, LeavesOneSiteServingIfTheHeirIsWellWithinTheLimitOrPastIt) {
+  for (const Duration lag : {5500ms, 9500ms}) {
+    SCOPED_TRACE(lag / 1ms);
+    Automatic at;
+    LoseTheLinkAndBrieflyTheWitness(at, lag);
+    at.ExpectServes(lag == 5500ms ? at.dr : at.primary);
+  }
+}
+
+// The heir is within the limit when it first looks, and past it once it has the grant.
+TEST(OpenBug, AFailoverThatIsRefusedAfterItsGrantStopsBothSites) {
+  for (const bool link_heals : {false, true}) {
+    SCOPED_TRACE(link_heals);
+    Automatic at;
+    LoseTheLinkAndBrieflyTheWitness(at, 7500ms);
+    ASSERT_TRUE(IsStandby(at.dr));
+    const bool serves = AcceptsCommands(at, at.primary);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(serves), "serves");
+
+    // What the known issues advise.
+    link_heals ? at.fabric().Heal() : at.Must(at.Promote(at.dr));
+    Site& leader = link_heals ? at.primary : at.dr;
+    at.AwaitWrite(leader, 30s);
+    at.RunFor(2s);
+    at.ExpectServes(leader);
+  }
+}
+
+// The heir is lost, and then all the primary's nodes restart. The witness runs throughout.
+void StartColdWithoutTheHeir(Automatic& at) {
+  CutPower(AllOf(at.dr));
+  at.scenario.Await("the pact's end", [&] { return !at.HasPact(); });
+  at.RunFor(3s);
+  at.ExpectServes(at.primary);
+  CutPower(AllOf(at.primary));
+  at.primary.BootStopped();
+  at.RunFor(40s);
+}
+
+void CallOffAFailover(Automatic& at) {
+  at.Isolate("primary");
+  at.scenario.Await("the closing", [&] { return !IsStandby(at.dr); });
+  at.fabric().Heal();
+  at.RunFor(10s);
+  at.AwaitReady(at.primary, at.dr);
+  EXPECT_TRUE(IsStandby(at.dr));
+}
+
+TEST(Failover, APrimaryThatSawNoneStartsColdWithoutItsHeir) {
+  Automatic at;
+  StartColdWithoutTheHeir(at);
+  at.ExpectServes(at.primary);
+}
+
+TEST(OpenBug, AGrantThatWasCalledOffBlocksALaterColdStart) {
+  for (const bool heir_returns : {false, true}) {
+    SCOPED_TRACE(heir_returns);
+    Automatic at;
+    CallOffAFailover(at);
+    StartColdWithoutTheHeir(at);
+    const bool serves = AcceptsCommands(at, at.primary);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(serves), "serves");
+
+    // What the known issues advise.
+    heir_returns ? at.dr.BootStopped() : at.Must(at.witness.Remove(at.primary, ThreeSites::kForce));
+    at.AwaitWrite(at.primary, 30s);
+    at.ExpectServes(at.primary);
+  }
 }
 
 void KillInItsWait(ThreeSites& at, const Crowd::Verb& verb) {
