@@ -56,11 +56,12 @@ Task<> LoadKeeper::AskNodes() {
   for (const auto& [id, member] : cluster_.view().members) {
     if (member.Alive()) nodes.push_back(id);
   }
-  const auto ask = [&](size_t i) -> Task<> {
-    const LoadReading reading = co_await cluster_.Call(nodes[i], GetLoad{}, kOptions);
-    tenure_->survey.Note(nodes[i], reading, Now());
-  };
-  co_await ForEach<void>(nodes.size(), kAskedAtOnce, ask);
+  co_await ForEach<void>(nodes.size(), kAskedAtOnce, [&](size_t i) { return Ask(nodes[i]); });
+}
+
+Task<> LoadKeeper::Ask(NodeId node) {
+  const LoadReading reading = co_await cluster_.Call(node, GetLoad{}, kOptions);
+  tenure_->survey.Note(node, reading, Now());
 }
 
 Task<> LoadKeeper::Publish() {

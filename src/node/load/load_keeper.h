@@ -24,6 +24,7 @@ class LoadKeeper {
   NodeId Keeper() const;
   Task<> Run();
   Task<> AskNodes();
+  Task<> Ask(NodeId node);
   Task<> Publish();
   void TellStandbys(const PrimaryLoad& load);
   Task<Empty> Hear(PrimaryLoad load);
