@@ -62,6 +62,8 @@ Testers found new bugs in several of the larger fixes within the hour, so more r
 
 | What | State |
 | --- | --- |
+| Users | When both sites change one user in a cut, one whole account wins with no warning, which can undo a lowered access or a new password. A removed peer can still change users, and a loopback standby with no user left is open after a restart. [None has a test](bugs/earlier-change-undoes-a-removal.md). |
+| Automatic failover | One that is called off after its grant can stop both sites, or a later cold start. Both have tests. A standby that was put back whole once promoted itself without 20 confirmed writes; that has none. The random stories beside a witness do not check the fence. |
 | The promoted site | Its write p99 is seconds on noisy machines, where the aim is 100 ms. |
 | A write's latency and CPU | Unchanged at scale. A log has one batch under way, and a stream one stripe. The watermark's probes still ask the holders, which is the primary's most frequent call. |
 | A moved log | It still waits for its owner on DR, for three commits. [The cure](heirs-and-the-sink.md) is modelled and not built. Both owners silent once cost 517 ms. |

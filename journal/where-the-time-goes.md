@@ -142,3 +142,50 @@ The cluster and the schedule are those of the first table. A run of 50 s with re
 To replace those machines and begin again would have cost about 150 core-hours more, so I gave them back, after 85. The list of dead links was there before I started anything, and I should have read it first.
 
 The same questions then went to a tenth, as far as that can answer them.
+
+## The second tenth: ec5e83a9
+
+One run of 140 s each on the same machines, 0.4.1 first this time. The median host had 10% of its CPU stolen in the first run and 9% in the second. In the second, one of the two clients had 48%, against 26%.
+
+| ms, unless stated | 0.4.1 | ec5e83a9 | The same, 40 s with reads and no fault | Target |
+| --- | ---: | ---: | ---: | ---: |
+| **The worst log's exposure: p50; p99; max** | 64; 487; 761 | **37; 100; 187** | 33; 78; 141 | p99 100; 200 |
+| One write's exposure: p50; p99 | 46; 176 | 33; 72 | 29; 56 | The limit is 25. |
+| The worst log's lag by any node: p50; p99 | 196; 1,035 | 78; 169 | 81; 148 | p99 150 |
+| By its owner | 196; 1,035 | 180; 866 | 190; 976 | p99 300 |
+| That p99 before any fault | 420 | **794** | | |
+| Worst exposure when a DR machine is lost, twice; goes silent | 168, 761; 502 | 111, 132; 187 | | 200 |
+| When a primary server is killed, twice; a machine goes silent | 237, 749; 471 | 80, 120; 146 | | 200 |
+| A write: p50; p99 | 87; 1,556 | 87; **2,818** | 83; 1,212 | p99 60 |
+| A read: p50; p99 | | | 45; 229 | p99 25 |
+| Writes of unknown outcome | 29,675 | 13,875 | | |
+| Server CPU a write, µs | 94 | 97 | 98 | 55 |
+| MB/s on the link, of 25 | 12.7 | 17.4 | | |
+| Promoted: write p99 after 10 s | Not run | 7,668 | | 100 |
+
+| ec5e83a9, by stage | p50 | p99 | Half of the nodes | 90% | The last |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| A commit through a lander | 30 | 152 | 39 | 50 | 54 |
+| A stripe's commit on the primary; one holder's sync | 22; 3 | 95; 63 | 28; 5 | 37; 15 | 41; 19 |
+| The trip to a lander on DR | 75 | 175 | 65 | 81 | 85 |
+| The trip to its owner on DR: one batch in 700, and in 125 on 0.4.1 | 84 | 303 | 89 | 162 | 178 |
+| A stripe's commit on DR; one holder's sync | 9; 1 | 45; 19 | 23; 2 | 34; 3 | 38; 7 |
+
+The median primary host computed for 27% of its time, was in the kernel for 30%, lost 6% to the hypervisor, and was idle for 34%. For DR that was 11, 23, 9 and 53%.
+Of the worst 1% of the ticks, 30% were beside as long a trip to DR's owner (9 by chance), and 60% to a lander (63 by chance, so that says nothing).
+
+1. **At a tenth, exposure is at its target, and 1.5 times its limit in the median.** The full size is unmeasured.
+2. **Reads are carried at about the same CPU,** though that run had no rebuilds to pay for. They take as long as half a write.
+3. **The promoted site still collapses.** Its slowest host had 10% of its time left, and only 14% stolen. That was not traced.
+
+**The write's tail was worse than on 0.4.1 here, and better in the first tenth.** The noisy client may explain it, and so may a busier host: the busiest had 13% of its time left, against 19. Single runs do not rank them.
+DR had all 42 million covered writes of the new build's runs. Those of 0.4.1 were not read back. The machines cost 21 core-hours.
+
+## What stands in the way
+
+| Gap | The measurement | The next step |
+| --- | --- | --- |
+| A write takes 12 times its limit. | It takes two to three commits, since a log has one batch under way. A commit through a lander takes 30 ms where a holder's sync takes 3, and landers commit back to back. | Two commits under way, for a log and for a stream. A takeover then needs new rules. |
+| CPU is 7 times its floor. | The kernel takes as much as the programs. The primary sends 770 bytes of blocks for each write, and 9,200 proofs a second for the probes. | Fewer copies in a log's own stripes, and a probe that needs no proof of its own. |
+| Exposure's p99 is 4 times its limit. | Trips to DR's owner, and the noise on the landers' hosts. | [An heir inherits the grant](heirs-and-the-sink.md), and [more late holders](more-late-holders.md). |
+| The promoted site | A stripe's commit takes 33 ms, a cold read 11, and one host runs out of CPU. | Profile that host. |
