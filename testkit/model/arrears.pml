@@ -4,9 +4,8 @@
  * its log, a landing stream forgets a batch, or the log moves. The standby may be below full width, and then stores nothing.
  *
  *   shows_all_confirmed   no read lacks a confirmed entry, unless the source was silent when it was last asked
- *   is_read_without_it    a standby that has found its source silent is read, unless it was told what it lacks
+ *   is_read_without_it    a standby that has found its source silent is read
  *   told_needs_force      a standby that was told that it lacks confirmed entries, and has not got them, is promoted only by force
- *   shows_all_told        nor is it read
  *   others_need_none      no other needs force on that account
  *
  * Each of these weakenings must fail:
@@ -20,16 +19,10 @@
  *   NO_EXCUSE       silence does not suspend it
  *   TOLD_IN_MEMORY  only the owner that was told knows of it
  *   TOLD_IN_LOG     the word is kept in the log, which stores nothing below full width
- *   PROBE_UNTOLD    a source lowers its watermark on an answer that the standby gave without storing the word
- *   TOLD_EXCUSED    silence excuses a standby that was told
  *   ALL_POSSIBLE    what it only may have confirmed needs force too
  *
- * Hearing the word and storing it in etcd (mirror/loss/lack_keeper.h) are one step here.
+ * Hearing the word and storing it in etcd (mirror/loss/known_lack.h) are one step here.
  */
-
-#if defined(TOLD_IN_MEMORY) || defined(TOLD_IN_LOG) || defined(PROBE_UNTOLD)
-#define OF_PROMOTION  /* These break both promises, and must be seen to break that one. */
-#endif
 
 #define MOST 3
 #define UNKNOWN 255
@@ -41,31 +34,19 @@ byte owed;                /* Of the standby's owner. */
 bool is_named, is_excused, must_ask;  /* The last is in the directory, or follows from the holders' restart. */
 bool is_cut, is_narrow, was_silent;
 byte watermark;           /* What the source is sure of. */
-byte told, stored;        /* The most of that which met a standby that lacked it, in a question or a probe, and its record. */
-bool shows_all_confirmed, is_read_without_it, told_needs_force, shows_all_told, others_need_none;
+byte told, stored;        /* The most of that which the standby heard while it lacked it, and its record. */
+bool shows_all_confirmed, is_read_without_it, told_needs_force, others_need_none;
 
 #ifdef NO_EXCUSE
 #define Excused false
 #else
 #define Excused is_excused
 #endif
-#ifdef TOLD_EXCUSED
-#define Lacks false
-#else
-#define Lacks (held < stored)
-#endif
 #ifdef NARROW
-#define PutsOff (held < owed && !Excused && !is_narrow || Lacks)
+#define PutsOff (held < owed && !Excused && !is_narrow)
 #else
-#define PutsOff (held < owed && !Excused || Lacks)
+#define PutsOff (held < owed && !Excused)
 #endif
-
-inline Tell() {
-  told = (held < watermark -> Max(told, watermark) : told)
-}
-inline Store() {
-  stored = (held < watermark -> Max(stored, watermark) : stored)
-}
 
 inline Doubt() { owed = UNKNOWN; is_named = false; is_excused = false; must_ask = true; was_silent = false }
 
@@ -75,8 +56,7 @@ end:
   :: atomic { written < MOST -> written++ }
   :: atomic { is_cut = !is_cut }
   :: atomic { is_narrow = !is_narrow }
-  :: atomic { inherited = written; highest = 0 }  /* The source's log moves, */
-  :: atomic { inherited = written; highest = 0; watermark = 0 }  /* perhaps without its watermark. */
+  :: atomic { inherited = written; highest = 0 }  /* The source's log moves. */
   :: atomic {
        !is_cut && !is_narrow && held < written -> held++;
        if
@@ -89,10 +69,6 @@ end:
        !is_cut && !is_narrow ->
        owed = (!is_named && written < owed -> written : owed);
        confirmed = Max(confirmed, held);
-       Tell();
-#ifndef PROBE_UNTOLD
-       Store();
-#endif
        watermark = held;
 #ifdef FORGETS
        highest = held; inherited = 0
@@ -131,16 +107,13 @@ end:
 #else
        owed = (!is_named && Max(highest, inherited) < owed -> Max(highest, inherited) : owed);
 #endif
-       Tell();
+       told = (held < watermark -> Max(told, watermark) : told);
 #if defined(TOLD_IN_LOG)
-       if
-       :: !is_narrow -> Store()
-       :: else
-       fi;
+       stored = (is_narrow -> stored : told);
 #elif defined(ALL_POSSIBLE)
        stored = Max(told, owed);
 #else
-       Store();
+       stored = told;
 #endif
        is_named = true; is_excused = false; was_silent = false
      }
@@ -149,7 +122,7 @@ end:
 #ifdef SILENCE_ENDS
        owed = 0;
 #endif
-       is_read_without_it = !PutsOff || held < told;
+       is_read_without_it = !PutsOff;
        assert(is_read_without_it)
      }
   /* `promote` looks. */
@@ -166,8 +139,5 @@ end:
        shows_all_confirmed = held >= confirmed || was_silent;
        assert(shows_all_confirmed)
      }
-#ifndef OF_PROMOTION
-  :: atomic { !PutsOff -> shows_all_told = held >= told; assert(shows_all_told) }
-#endif
   od
 }

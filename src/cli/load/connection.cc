@@ -69,7 +69,6 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
   static constexpr size_t kReadBytes = 32 * kKiB;
   // Only a server that has no following users refuses this.
   static constexpr const char* kStayLocal = "HARBOR.LOCAL";
-  static constexpr const char* kPositions = "HARBOR.POSITIONS";
 
   // A completion handler that runs `step` on success, and otherwise fails the connection.
   template <class Step>
@@ -122,7 +121,6 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
     }
     if (credentials_.database != 0)
       greetings_.push_back({"SELECT", std::to_string(credentials_.database)});
-    if (credentials_.asks_for_positions) greetings_.push_back({kPositions, "ON"});
     for (const Command& greeting : greetings_) {
       AppendCommand(sending_, greeting);
     }
@@ -170,8 +168,7 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
     filled_ = rest.size();
     if (ready) return handlers_.on_replies(replies_);
     for (size_t i = 0; i < greetings_.size(); ++i) {
-      const bool is_optional = greetings_[i][0] == kStayLocal || greetings_[i][0] == kPositions;
-      if (!replies_[i].IsError() || is_optional) continue;
+      if (!replies_[i].IsError() || greetings_[i][0] == kStayLocal) continue;
       // A server repeats the arguments of a command that it does not know, a password too.
       Bytes& text = replies_[i].text;
       text = text.substr(0, text.find(", with args"));

@@ -38,9 +38,7 @@ void OwnerLink::Tend(bool waiting) {
 
 void OwnerLink::Connect() {
   const Router& router = place_.router;
-  Credentials credentials = router.credentials();
-  credentials.asks_for_positions = asks_for_positions_;
-  Join(place_.lines.To(place_.io, credentials, router.Owner(slot_), channel_));
+  Join(place_.lines.To(place_.io, router.credentials(), router.Owner(slot_), channel_));
 }
 
 void OwnerLink::Share(uint32_t channel) {
@@ -95,9 +93,7 @@ Lane::Lane(Workplace& place, LaneRecord record, const Options& options,
       link_(place, record_.first_slot, options.channel,
             {.on_replies = [this](std::span<Reply> replies) { OnReplies(replies); },
              .on_lost = [this] { AbandonInFlight(); },
-             .on_sent = [this] { Send(); }}) {
-  if (options.track_positions) link_.AskForPositions();
-}
+             .on_sent = [this] { Send(); }}) {}
 
 void Lane::OfferThrough(Duration time) {
   started_ = true;
@@ -109,16 +105,6 @@ void Lane::OfferThrough(Duration time) {
 Duration Lane::IntendedTime(uint64_t sequence) const {
   const double bursts = (sequence + 1 - phase_) / options_.rate / ToSeconds(options_.burst);
   return int64_t(std::ceil(bursts - 1e-6)) * options_.burst;
-}
-
-void Lane::KeepInStepWith(const Lane& other, double ratio) {
-  in_step_with_ = &other;
-  step_ratio_ = ratio;
-}
-
-bool Lane::IsAhead() const {
-  return in_step_with_ != nullptr &&
-         record_.offered >= (in_step_with_->record_.offered + options_.pipeline) * step_ratio_;
 }
 
 void Lane::Tick() {
@@ -138,7 +124,7 @@ void Lane::Send() {
   while (in_flight_.size() < options_.pipeline && in_flight_bytes_ < kMaxInFlightBytes &&
          out.size() < most_bytes) {
     if (next_ == record_.offered) {
-      if (paced || !started_ || !offering_ || offered_all() || IsAhead()) break;
+      if (paced || !started_ || !offering_ || offered_all()) break;
       ++record_.offered;
     }
     const size_t before = out.size();
@@ -154,7 +140,6 @@ void Lane::Send() {
 void Lane::OnReplies(std::span<Reply> replies) {
   const Duration now = place_.Elapsed();
   for (const Reply& reply : replies) {
-    if (reply.position) coverage_.NotePosition(reply.position);
     if (reply.IsError()) NoteError(reply);
     if (++replies_to_oldest_ == script_->Commands(next_ - in_flight_.size())) Settle(reply, now);
   }
@@ -185,13 +170,10 @@ void Lane::Settle(const Reply& reply, Duration now) {
   record_.sent = sequence + 1;
   if (reply.IsError()) return record_.unknown.Add(sequence, sequence + 1);
   if (!script_->IsRight(sequence, reply)) {
-    place_.measured.wrong.Add(fmt::format("{} {} of lane {} got {}",
-                                          options_.reads_beside_writes ? "read" : "request",
-                                          sequence, record_.id, reply.Describe()));
+    place_.measured.wrong.Add(
+        fmt::format("request {} of lane {} got {}", sequence, record_.id, reply.Describe()));
   }
-  Measurements& measured = place_.measured;
-  (options_.reads_beside_writes ? measured.Reads().At(now) : measured.At(now).latency)
-      .Add(now - request.intended);
+  place_.measured.At(now).latency.Add(now - request.intended);
   if (options_.track_coverage) coverage_.Acknowledge(sequence, now);
 }
 
@@ -204,7 +186,6 @@ void Lane::AbandonInFlight() {
     record_.unknown.Add(oldest, next_);
     record_.sent = next_;
   }
-  coverage_.NotePosition(std::nullopt);
   next_ = record_.sent;
   in_flight_.clear();
   in_flight_bytes_ = 0;
@@ -215,7 +196,6 @@ void Lane::AbandonInFlight() {
 LaneRecord Lane::Finish() {
   AbandonInFlight();
   if (options_.track_coverage) coverage_.Finish(place_.Elapsed());
-  if (options_.reads_beside_writes) place_.measured.Reads().offered += record_.offered;
   record_.covered = coverage_.covered_end();
   return record_;
 }

@@ -19,12 +19,10 @@ class Requests {
     size_t bytes = 0;
   };
 
-  explicit Requests(const Site& site) : logs_(site.view().log_map()) {
-    HARBOR_CHECK(logs_.size() > 0);
-  }
+  explicit Requests(const Site& site) : logs_(site.settings().logs) { HARBOR_CHECK(logs_ > 0); }
 
   void Add(BytesView key, size_t bytes) {
-    const LogId log = logs_.LogOf(SlotOf(key));
+    const LogId log = LogOfSlot(SlotOf(key), logs_);
     const auto [open, is_first] = open_.try_emplace(log);
     if (is_first || all[open->second].bytes >= kFullRequestBytes) {
       open->second = all.size();
@@ -37,7 +35,7 @@ class Requests {
   std::vector<Request> all;
 
  private:
-  const LogMap logs_;
+  const uint32_t logs_;
   std::map<LogId, size_t> open_;
   size_t added_ = 0;
 };

@@ -5,7 +5,6 @@
 namespace harbor {
 
 Duration ProcessCpuTime();
-Duration ThreadCpuTime();
 
 // How long this thread has waited for a core each time that it wanted one, on average since the
 // last call.

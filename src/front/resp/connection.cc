@@ -102,8 +102,7 @@ bool Connection::Rest(bool drained) {
   WakeFor(kRestingBytes);
   rest_ = Loop::current->At(until, [this, self = shared_from_this()] {
     rest_.reset();
-    // Input comes first, so that it joins the requests that were waiting for this moment.
-    session_ && !reading_ && session_->WantsInput() ? TakeInput() : Turn();
+    if (!closed_) Turn();
   });
   return true;
 }

@@ -68,9 +68,8 @@ class Applier {
  private:
   Task<> Run();
   Task<> OpenAndFollow();
-  Task<> AdoptWarmTail(Engine& engine);
-  Task<> Replay(StepTimes steps);
-  Task<> Follow(StepTimes steps);
+  Task<> Replay();
+  Task<> Follow();
   Task<> MeasureRate();
   Task<> CloseOnceStuck();
   uint64_t TablePace(Priority priority) const;

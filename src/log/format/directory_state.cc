@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "log/format/past_edits.h"
-#include "log/format/unnamed_losses.h"
 
 namespace harbor {
 namespace {
@@ -250,12 +249,7 @@ bool DirectoryState::KeptKeyAt(BytesView key, Position position) const {
 
 bool DirectoryState::MayHaveForkedBy(Position position) const {
   const auto follows_fork = [&](const Term& term) {
-    if (term.first > position) return false;
-    // A standby knows of its source's losses only by the terms that it remembers.
-    const bool is_unsure =
-        !term.tags.empty() && term.first > 1 &&
-        (&term == &history.terms.front() || MayHideLossAfter(history, term.first - 1));
-    return is_unsure || term.era > 1 || history.HasLossAfter(term.first - 1);
+    return term.first <= position && (term.era > 1 || history.HasLossAfter(term.first - 1));
   };
   // A dropped branch may have had this one's addresses, and have forked anywhere.
   if (fork) return true;
@@ -280,7 +274,6 @@ void DirectoryState::Empty() {
     }
   }
   emptied.dropped = dropped;
-  emptied.family = family;
   emptied.Recount();
   *this = std::move(emptied);
 }

@@ -35,7 +35,6 @@ class RocksEngineFactory final : public EngineFactory {
 
   Task<std::unique_ptr<Engine>> Open(FileStore& files) override;
   Task<> Warm(FileStore& files) override;
-  std::unique_ptr<WarmBuffer> NewWarmBuffer() override;
 
   // From now on, the cache and the write buffers have these parts of their usual sizes.
   void ScaleMemory(double cache_share, double buffers_share);

@@ -5,9 +5,7 @@
 #include "log/commit/rounds.h"
 #include "log/format/chunk.h"
 #include "log/format/directory_state.h"
-#include "log/format/known_lack.h"
 #include "mirror/wire/clock_comparison.h"
-#include "mirror/wire/relay_messages.h"
 #include "mirror/wire/row_tally.h"
 
 namespace harbor {
@@ -127,11 +125,10 @@ struct Probe {
   bool awaits_room = false;     // What the source last sent was refused with kNoSpace.
   Added<CatchUpGoal> catch_up;  // From a primary that awaits the sink.
   Added<SourceTime> time;       // As in a batch, since none may follow.
-  Added<KnownLack> confirmed;   // The source's watermark, which the answer may lower.
 
   void CheckSender(const Signer& caller) const { caller.RequireSpeaksFor(source_name); }
   HARBOR_FIELDS(route, last, last_term, source_name, source_addresses, to_join, news, awaits_room,
-                catch_up, time, confirmed);
+                catch_up, time);
 };
 
 // Tells a peer that is new, or holds other data, that the sender has the history of an earlier
@@ -192,8 +189,7 @@ struct LandingBatch {
   GrantId grant;
   TermId term{};
   Chunk chunk;
-  Added<RelayBase> base;
-  HARBOR_FIELDS(log, grant, term, chunk, base);
+  HARBOR_FIELDS(log, grant, term, chunk);
 };
 
 // Every batch has landed, but for those that are refused.

@@ -13,8 +13,7 @@ class BranchDropper {
  public:
   virtual ~BranchDropper() = default;
 
-  virtual const View& view() const = 0;
-  const Settings& settings() const { return view().settings; }
+  virtual const Settings& settings() const = 0;
   // Afterwards, settings() has the change.
   virtual Task<> Update(std::function<void(Settings&)> change) = 0;
   // The answer also proves that no earlier owner can commit or read.

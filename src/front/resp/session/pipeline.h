@@ -48,7 +48,9 @@ class Pipeline {
   const Budget::Account& account() const { return account_; }
   bool empty() const { return order_.empty(); }
   // As LogQueue's, if the last request is for a log.
-  HeldInput held() const;
+  HeldInput held() const {
+    return empty() || !order_.back().queue ? HeldInput{} : order_.back().queue->held();
+  }
   // For the jobs from now on. See Job::kept_until.
   void set_kept_until(Instant time) { kept_until_ = time; }
   // Every request for a log has run, though its reply may be behind a late one.
