@@ -161,6 +161,8 @@ class Harbor(System):
     def start(self) -> None:
         super().start()
         self.primary = ["-c", str(self.folder / "primary.toml")]
+        if self.connections > 1:
+            self.primary += ["--connections", str(self.connections)]
         self.replica = ["-c", str(self.folder / "dr.toml")]
         for process in self.pair.processes():
             if process["kind"] == "link":

@@ -14,6 +14,8 @@ from systems import Harbor, Setup, System
 LAG_BOUND_MS = 1000
 TOP_RATE_PRECISION = 0.05
 SLOWEST_TOP_RATE = 10_000
+READS_PER_WRITE = 10
+READERS_CONNECTIONS = (4, 32)
 
 
 @dataclass
@@ -102,6 +104,22 @@ class Trials:
                         "steady-cpu": run["settled"]["cpu_us"]}
         return figures
 
+    def read_heavy(self) -> Json:
+        """Ten reads for each write, unpaced. A system's best number of connections counts."""
+        runs = []
+        for connections in sorted({self.kind.connections, *READERS_CONNECTIONS}):
+            kind = type(self.kind.__name__, (self.kind,), {"connections": connections})
+            run = replace(self, kind=kind).fresh_load(
+                self.setup, "--rate", 0, "--read-percent", 100 * READS_PER_WRITE, "--pipeline",
+                max(self.pipelines) // connections)
+            if run["covered"] == run["offered"] and run["reads_answered"] == run["reads_offered"]:
+                runs.append(run["settled"])
+        if not runs:
+            return {}
+        best = max(runs, key=lambda settled: float(settled["rate"]))
+        requests = 1 + READS_PER_WRITE
+        return {"read-rate": best["rate"] * requests, "read-cpu": best["cpu_us"] / requests}
+
     def disk(self) -> Json:
         with self.kind(self.setup) as system:
             run = replace(self, seconds=self.disk_seconds).load(system, "--rate", 50_000)
@@ -151,6 +169,8 @@ ROWS = {
     "top-rate": Row("Top rate of one log, lag under 1 s", Trials.top),
     "wide-rate": Row("Top rate of all cores", Trials.wide),
     "wide-cpu": Row("CPU µs per mirrored write, at that rate", Trials.wide),
+    "read-rate": Row("Top requests a second of one log, ten reads a write", Trials.read_heavy),
+    "read-cpu": Row("CPU µs per request, at that rate", Trials.read_heavy),
     "lag": Row("Lag per write at 50,000 a second, p99 ms", Trials.steady),
     "worst-lag": Row("Worst log's lag in that run, p99 ms", Trials.steady),
     "steady-cpu": Row("CPU µs per mirrored write, in that run", Trials.steady),

@@ -83,6 +83,20 @@ One client, on 5 + 14 nodes with a round trip of 40 ms, on a busy machine; 60 ca
 
 While each of the five nodes was stopped and started in turn, 32 confirming clients got 8,798 replies and no `UNCONFIRMED`, since a former owner ships its last entries. Four calls met a connection that the stopping node had closed.
 
+**Where the time went later.** On 10 + 18 nodes of a busy machine, by the stages' means, one run each:
+
+| Confirmed writes, ms | Reply p50 | Until it is shipped | The lander's trip |
+| --- | ---: | ---: | ---: |
+| One at a time, with rounds of 16 ms | 49.7 | 3.0 | 46.8 |
+| The same, [shipped before replying](shipping-before-replying.md) | 47.1 | 1.2 | 45.8 |
+| Eight clients a log, with rounds | 63.5 | 13.2 | 47.3 |
+| The same, shipped at once | 49.2 | 1.5 | 45.9 |
+| 28,000 a second, with rounds | 64.0 | 15.5 | 47.5 |
+| The same, shipped at once | 58.9 | 4.4 | 48.9 |
+
+So the round was the one wait that confirming did not need, and it is gone. The trip is 40 ms of link, 2.3 to 3 of the standby's commit, and 3 to 6 besides, most likely the lander's pace and its wait for a tick's other messages.
+A flag that makes the lander commit at once could save those, at up to one more stripe for each message. It was not built: at full size landers commit back to back anyway.
+
 ## How it was checked
 
 The real `Session` runs on the simulator's nodes, and payers judge each reply through faults, promotions, rejoins and switchovers. Three rules were broken on purpose:

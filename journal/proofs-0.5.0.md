@@ -23,14 +23,14 @@ The core of all ten stands, and is now in [the guarantees](../docs/concepts/guar
 
 ## What they do not cover
 
-None of these has a test of its own yet. The first three were already in their bugs' pages, and the last two were only reasoned.
+The first three were already in their bugs' pages, and have tests that are expected to fail. The fourth is fixed, and the last was only reasoned.
 
 | Case | What differs | An idea |
 | --- | --- | --- |
 | After `recover --force`, a log is served short beside a node that ran on and has none of its later blocks. | That node has a landing stream's later history, and saw a later etcd. | Let each node store the highest epoch that it has seen for each log. `recover` refuses a directory of an earlier epoch. That misses writes within one epoch, for which a stream would have to keep each log's last freed position. |
 | A site that was put back ignores a later peer that only receives. | The peer calls, and holds later entries. It is ignored because it could lie. | The code that [proves a receiver's claim](bugs/a-receiver-stops-a-log.md) would let it be heard. Until then, `status` could report the claim. |
 | A lost watch is forgotten if two nodes fail together, if its log moves after a clean close, or at a switchover. | The cluster had the `WATCH`, and could have kept it. Harbor already accepts one needless error for each lost watch. | Add no more guesses. Give a user the setting that each `EXEC` needs a `WATCH` on its connection since the last one. That ends the stated limit too, for that user. |
-| A backup's newest round is deleted from a bucket that keeps versions. | The store lists a marker for each deleted object. | `verify` lists the versions under `index`, and fails on a deleted seal that is later than the newest. |
+| A backup's newest round is deleted from a bucket that keeps versions. | The store lists a marker for each deleted object. | [Built](bugs/deleted-round-passes-in-a-bucket-with-versions.md). |
 | The nodes' clocks fall behind while etcd runs on other machines, or a witness runs. | Those machines have right dates, and monotonic clocks that ran through the outage. | Count their dates in the bound, as a peer's are. That can only add errors, and expires nothing. |
 
 A witness stores nothing, and is not told how far a site has come. So it does not notice a site that was put back, as the study had expected. It could keep the highest revision of etcd that asked for a lease.

@@ -27,7 +27,14 @@ The last column is one run each, on crowded cores.
 With 500 ms added to every message, within the sites too, a standby's log did not open in 120 s. A study blamed the fixed 2 s of a call to a lander.
 With that limit unchanged, the log now opens after 21 s, and at 700 ms after 32 s. The likely reason is that the lander's proof of ownership [no longer waits twice](bugs/two-paused-nodes-stall-other-reads.md) for late holders, but that was not traced.
 
+## A round trip of over 2 s
+
+A dial was given up after 2 s, a connection with bytes in flight after 3 s, and a silent one 1 s after a ping. Each now lasts three round trips if that is longer, as TCP timed its own handshake.
+
+The trouble is the first dial, since only an answer tells a long link from a cut one. Dials that wait ever longer would notice the end of each cut later.
+So a dial is still replaced after 2 s, but one in each 2 s is kept open for 10 s more, only to be timed. A pair is now founded and ships at 2.2 s, in `test_real_link.py`.
+
 ## Left
 
-- A dial is given up after 2 s, so a pair does not work from 1 s each way. The limit was 750 ms until [a slow answer to the first question counted](bugs/slow-link-delays-a-late-witness.md#a-link-that-was-slower-still).
+- The first answer on a new connection needs three round trips, and is awaited for 8 s. So by reading, a pair does not work beyond a round trip of 2.6 s.
 - A path that drops the packets of TLS's handshake, or only those of replies, is not noticed.

@@ -2,7 +2,9 @@
 
 A model that wrote none of these changes made these verdicts by reading. It compiled nothing and ran none of their tests. It found no loss, wrong answer or crash, and one short stall.
 
-## The stall, which is open and not reproduced
+## The stall
+
+It was [reproduced and fixed](bugs/silent-lander-costs-a-quiet-node-two-seconds.md) later.
 
 `CopyBudget` is repaid only by 5% of what is confirmed, and never by time. One copy of a 150 KiB batch therefore uses it up on a quiet node until about 2.7 MB more are confirmed.
 The sink's copy needs that budget too, in `AwaitTurnAtSink`. If a lander falls silent meanwhile, any log of that node that has a batch there waits for its conversation's timeout, which is at least 2 s. Before 1af33878 the sink got its copy unconditionally.

@@ -13,7 +13,7 @@ The study's prototype, on 10 + 18 nodes at 28,000 writes a second, two runs each
 | Keys that DR lacked when all primary nodes were killed at once, six runs | 28 to 405 | | 0 |
 | Write p50 on a shared real disk | 2.1, 2.5 ms | | 3.5, 5.3 |
 
-A lander that ships only a silent owner's tail gave 50 to 62 ms at almost no cost. The prototype could fork DR, so the rules were modelled first. **None of this is built yet.**
+A lander that ships only a silent owner's tail gave 50 to 62 ms at almost no cost. The prototype could fork DR, so the rules were modelled first. All three forms [were built](shipping-before-replying.md), and only the owner's was kept, which needs none of the rules for waybills.
 
 ## Who may ship: `own_grant.pml` with `WAYBILLS`
 
@@ -34,7 +34,7 @@ The model keeps today's limit of one batch under way. Pipelining commits would n
 
 ## Who may answer: `relayed_watermarks.pml`
 
-A *relay* is a node that answers for a watermark of a log that it does not own. The study called it a witness, but that word now names the third site.
+A *relay* is a node that answers for a watermark of a log that it does not own. The study called it a witness, but that word now names the third site. [Relays](relays.md) says how they were built.
 
 1. **A watermark is a base and the receipts of one grant.** The base is the owner's watermark, with the grant that the owner then knew. A later base replaces both the position and the ranges beyond a gap, and an earlier one is ignored (`OLD_BASE`).
    Keeping the ranges gives a false answer: a revocation forgets what lay beyond a gap, and the gap is then filled by another way. So does keeping the higher position, after a loss.

@@ -14,7 +14,7 @@ All of these came from reading the code, and none from the cuts. The author mend
 | The witness deposed a healthy primary with a reign that had been renounced. | The roles ended as `deposed` and `standby`. Restarting the witness first avoided it. | Its latest reign could never go back. |
 | The fix for that let a stale heir be promoted as "fenced", beside a third site that led. | `Fence.AnHeirThatMissedThePromotionOfAThirdSiteGetsNoGrant` | The witness now forgot news, and only that news had kept it from granting the first primary's pact. |
 | After `promote` was killed in its wait, neither site served, and the primary's advice named no remedy that fitted. | Healing the link changed nothing for 15 s. `rejoin` on the heir ended it at once. | The advice knew only of a finished promotion. |
-| A whole primary that is put back to a snapshot from before its pact serves again. | 848 writes, after `recover --force` | Nothing that it has left tells of the pact, and without one it must serve alone. The guarantee now names this condition. |
+| A whole primary that is put back to a snapshot from before its pact serves again. | 848 writes, after `recover --force` | Nothing that it has left tells of the pact, and without one it must serve alone. The guarantee named this condition, until [a start was checked](bugs/primary-that-was-put-back-forgets-its-pact.md). |
 
 My first test of the fourth passed. The heir had come back within the 2.5 s for which the witness keeps news, and had heard it. It failed once the heir stayed away for longer.
 

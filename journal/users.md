@@ -17,3 +17,22 @@ its connection lives. The cost is that changing a password interrupts its applic
 
 **An empty list locks everyone out.** At a start it means "no password", which only loopback allows. Applying that meaning
 to a running node would open it to the network, and ignoring the change would leave the last user in.
+
+## The same users at both sites
+
+Files made a failover depend on a person: a user had to be added twice and copied to 600 machines, and a removal that missed one site came back with its promotion.
+So etcd won after all. Its two drawbacks above are met by the settings, which every log stores for `recover`, and by a small file in which each node keeps the records for its HTTP port.
+
+| Question | Chosen | What lost |
+| --- | --- | --- |
+| How do users cross the link? | A call of their own, between sites that may lead. | The primary's word is passed on to peers that only receive. Entries of a log would be filtered, rewound and exported, and shown to readers. |
+| One list, or a record for each name? | Records, merged by name, with removals kept. | With one list, a new primary's first change would drop a removal that the old one made while cut off. |
+| Which change is later? | The one of the later reign, then the one with more changes behind it, [weighted](bugs/earlier-change-undoes-a-removal.md) so that a removal or a new password wins. | Dates trust clocks. Counts alone let an old primary's three unheard changes undo its successor's removal. |
+| Where may the command run? | At any site that is not frozen. | Only at the primary would leave no way to revoke a password at a standby whose primary is down. |
+| What if etcd does not answer? | An error, which names `--file`. | Falling back to the file would report a removal that a record overrides. |
+| What if the other site does not confirm? | It succeeds, and warns. | Failing would make the runbook's step after a disaster always fail. |
+| Are the files' users merged? | No. They are compared. | Each site's `admin` has its own password. Hashes are salted, so one password that was set twice looks like two, and is only a note. |
+
+The call carries the news of promotions too, and a deposed site stores no users. Otherwise an old primary could learn that a user no longer confirms before it learned that it was replaced.
+
+There is no Spin model, since the merge takes the greater of a total order. The simulator changes one user at two or three sites under all faults, and demands that they agree and undo no confirmed change.

@@ -31,4 +31,4 @@ Warning once everywhere would not do: in a pool, another reader takes the warnin
 So the rule has no state. Without a token, no page follows an entry that was written after a promotion or an accepted loss. That deleted the connections' tables of terms.
 The price is that a reader must pass `AFTER` once its cluster has changed roles, even by a switchover, since no term says that nothing was dropped before it.
 
-A standby knows of its source's losses only by the terms that name them. It does not know of one that 0.4.0 accepted, or whose term it has forgotten.
+A standby knows of its source's losses only by the terms that name them. So it also asks for a token where 0.4.0 may have accepted one, and once it has forgotten any term.

@@ -6,7 +6,12 @@ groups:
     rules:
       # A former owner may report a log for a moment after it was replaced, hence max and not sum.
       - record: cluster_peer:harbor_peer_lag_seconds:max
-        expr: max by (cluster, peer) (harbor_peer_lag_seconds)
+        # A log whose owner is silent counts with the bound that its relay gives.
+        expr: |
+          max by (cluster, peer) (
+            harbor_peer_lag_seconds
+            or on (cluster, log, peer) min by (cluster, log, peer) (harbor_relayed_lag_seconds)
+          )
 
       - record: cluster:harbor_logs_unserved:count
         expr: |
@@ -39,9 +44,15 @@ groups:
         annotations:
           summary: "Losing {{ $labels.cluster }} now would lose {{ $value | humanizeDuration }} of writes that {{ $labels.peer }} lacks."
 
-      # Every shipped log has harbor_peer_stalled, but an unknown lag has no series.
+      # Every shipped log has harbor_peer_stalled, but an unknown lag has no series. A log whose
+      # owner is silent has neither, so it is missed among the cluster's logs.
       - alert: HarborLagUnknown
-        expr: count by (cluster, peer) (harbor_peer_stalled unless harbor_peer_lag_seconds)
+        expr: |
+          (
+            - count by (cluster, peer) (max by (cluster, peer, log) (harbor_peer_lag_seconds))
+            + on (cluster) group_left max by (cluster) (harbor_cluster_logs)
+          ) > 0
+          or count by (cluster, peer) (harbor_peer_stalled unless harbor_peer_lag_seconds)
         for: 2m
         labels: {severity: critical}
         annotations:
@@ -106,6 +117,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A promotion would not fence {{ $labels.cluster }}."
+
+      - alert: HarborCannotFailOver
+        expr: |
+          max by (cluster) (harbor_failover_ready) == 0
+          and on (cluster) harbor_cluster_automatic == 1 and on (cluster) harbor_cluster_primary == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A disaster at {{ $labels.cluster }} would not promote its heir."
 
       - alert: HarborNodesDown
         expr: max by (cluster) (harbor_cluster_nodes_down) > 0

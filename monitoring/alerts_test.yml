@@ -38,6 +38,31 @@ tests:
           - exp_labels: {severity: critical, cluster: p, peer: dr}
             exp_annotations: {summary: "p does not know how far behind dr is on 1 logs."}
 
+  - name: a silent owner's log is not taken for current
+    interval: 1m
+    input_series:
+      - {series: 'harbor_cluster_logs{cluster="p",node="a"}', values: 2x5}
+      - {series: 'harbor_peer_lag_seconds{cluster="p",log="0",peer="dr"}', values: 0.05x5}
+      - {series: 'harbor_relayed_lag_seconds{cluster="p",log="0",peer="dr"}', values: 1x5}
+      - {series: 'harbor_peer_lag_seconds{cluster="p",log="1",peer="dr"}', values: 0.05 stale}
+      - {series: 'harbor_relayed_lag_seconds{cluster="p",log="1",peer="dr"}', values: 1 4 stale}
+    promql_expr_test:
+      - expr: cluster_peer:harbor_peer_lag_seconds:max
+        eval_time: 0m
+        exp_samples:
+          - {labels: 'cluster_peer:harbor_peer_lag_seconds:max{cluster="p",peer="dr"}', value: 0.05}
+      - expr: cluster_peer:harbor_peer_lag_seconds:max
+        eval_time: 1m
+        exp_samples:
+          - {labels: 'cluster_peer:harbor_peer_lag_seconds:max{cluster="p",peer="dr"}', value: 4}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: HarborLagUnknown}
+      - eval_time: 4m
+        alertname: HarborLagUnknown
+        exp_alerts:
+          - exp_labels: {severity: critical, cluster: p, peer: dr}
+            exp_annotations: {summary: "p does not know how far behind dr is on 1 logs."}
+
   - name: a peer that lacks keys is reported though it has no lag
     interval: 1m
     input_series:
@@ -128,6 +153,24 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, cluster: p}
             exp_annotations: {summary: "1 nodes of p refuse commands for want of a lease."}
+
+  - name: only a primary in automatic mode is expected to be ready for a failover
+    interval: 1m
+    input_series:
+      - {series: 'harbor_cluster_primary{cluster="p"}', values: 1x10}
+      - {series: 'harbor_cluster_automatic{cluster="p"}', values: 1x10}
+      - {series: 'harbor_failover_ready{cluster="p",node="a"}', values: 1 1 0x8}
+      - {series: 'harbor_failover_ready{cluster="p",node="b"}', values: 0x10}
+      - {series: 'harbor_cluster_primary{cluster="q"}', values: 1x10}
+      - {series: 'harbor_cluster_automatic{cluster="q"}', values: 0x10}
+      - {series: 'harbor_failover_ready{cluster="q",node="a"}', values: 0x10}
+    alert_rule_test:
+      - {eval_time: 6m, alertname: HarborCannotFailOver}
+      - eval_time: 8m
+        alertname: HarborCannotFailOver
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster: p}
+            exp_annotations: {summary: "A disaster at p would not promote its heir."}
 
   - name: stripes alert by the blocks that they can still lose
     interval: 1m

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""The main job: mirror payments, drill, undo a bad deploy, lose a site, check, and promote."""
+"""The main job: mirror payments, drill, undo a bad deploy, lose a site, and fail over."""
 
 import argparse
 import json
@@ -9,6 +9,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from datetime import datetime, timezone
 from pathlib import Path
 
@@ -22,6 +23,7 @@ from testkit.launcher.local_pair import LocalPair
 BALANCES = 200
 LOST_DR_NODES = 4
 REQUIRED_RATE = 20_000
+PATIENCE_SECONDS = 60
 
 
 def free_base_port() -> int:
@@ -61,8 +63,17 @@ class Demo:
         return ["bench", "-c", config, "--rate", self.rate, "--seconds", seconds]
 
     def start(self, base_port: int) -> None:
-        step("1. Starting 4 primary nodes (3x) and 18 DR nodes (rs(10,4)), 40 ms apart")
-        self.pair.launch(base_port)
+        step("1. Starting 4 primary nodes (3x) and 18 DR nodes (rs(10,4)), 40 ms apart, "
+             "and a witness")
+        self.pair.launch(base_port, witness=True)
+        self.pair.harbor("witness", "set", "-c", self.primary, "--automatic", "--max-loss", "30s")
+
+    def await_dr(self, what: str, holds: Callable[[Json], object]) -> None:
+        give_up = time.monotonic() + PATIENCE_SECONDS
+        while not holds(status := self.pair.cluster("dr").status()):
+            if time.monotonic() > give_up:
+                raise RuntimeError(f"gave up waiting for {what}: {status['witness']}")
+            time.sleep(0.2)
 
     def mirror(self) -> int:
         step(f"2. Offering {self.rate:,} payments a second for {self.seconds:g} s")
@@ -122,8 +133,10 @@ class Demo:
         client.close()
         note("checked          every balance is as it was")
 
-    def disaster(self) -> None:
+    def disaster(self) -> float:
+        """Yields when it struck."""
         step(f"5. Under the same load, losing the whole primary and {LOST_DR_NODES} DR disks")
+        self.await_dr("DR to be ready", lambda status: status["witness"]["failover"]["ready"])
         owners = {log["owner"] for log in self.report("status", "-c", self.dr)["logs"]}
         # The nodes that own the logs are the worst ones to lose.
         lost = sorted(self.pair.names("dr"), key=lambda name: name not in owners)[:LOST_DR_NODES]
@@ -134,6 +147,7 @@ class Demo:
             try:
                 time.sleep(self.seconds / 2)
                 self.pair.kill(*self.pair.names("primary", None), *lost)
+                struck = time.monotonic()
             finally:
                 bench.send_signal(signal.SIGINT)
             output = bench.communicate()[0]
@@ -145,6 +159,12 @@ class Demo:
         note(f"deleted          {', '.join(lost)}")
         note(f"acknowledged     {run['acknowledged']:,} more; no watermark had covered the last "
              f"{run['acknowledged'] - run['covered']:,}")
+        return struck
+
+    def fail_over(self, struck: float) -> None:
+        step("6. Running no command, while DR takes over by itself")
+        self.await_dr("the failover", lambda status: status["role"] == "primary")
+        note(f"promoted         {time.monotonic() - struck:.1f} s after the disaster")
 
     def writes_in_dr(self) -> int:
         """Fails if one is missing or wrong."""
@@ -152,16 +172,13 @@ class Demo:
         return sum(check["writes_checked"] for check in checks)
 
     def check(self) -> int:
-        step("6. Reading back from DR every write at or below a watermark")
+        step("7. Reading back from DR every write at or below a watermark")
         writes = self.writes_in_dr()
         note(f"checked          {writes:,} writes: none missing, none wrong")
         return writes
 
-    def promote(self) -> None:
-        step("7. Promoting DR, and writing to it")
-        began = time.monotonic()
-        self.pair.harbor("promote", "-c", self.dr, "--yes")
-        note(f"promoted         in {time.monotonic() - began:.1f} s")
+    def write(self) -> None:
+        step("8. Writing to DR")
         record = self.folder / "promoted.record"
         self.pair.harbor(*self.load(self.dr, self.seconds / 5), "--lag", "none", "--record", record)
         new = self.report("bench", "-c", self.dr, "--check", record, "--acknowledged")
@@ -173,10 +190,10 @@ class Demo:
         rate = self.mirror()
         self.drill()
         self.undo()
-        self.disaster()
+        self.fail_over(self.disaster())
         writes = self.check()
-        self.promote()
-        print(f"\nPASS: DR held all {writes:,} writes that it claimed, and took over.")
+        self.write()
+        print(f"\nPASS: DR held all {writes:,} writes that it claimed, and took over by itself.")
         if rate < min(REQUIRED_RATE, self.rate * 0.95):
             print(f"This machine took only {rate:,} writes a second, so the lag above is overload.")
 

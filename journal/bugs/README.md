@@ -7,7 +7,6 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 [What is open in 0.5.0](../open-in-0.5.0.md) also has the parts that fixes left.
 
 - [A slow link delayed the witness of a primary that was put back (open from a round trip of 2 s)](slow-link-delays-a-late-witness.md)
-- [A standby that was told of its loss was promoted with no warning (partly open)](standby-that-was-told-of-a-loss-is-promoted.md)
 - [A 3x site of four nodes serves nothing after a power cut if one stays off (open)](four-nodes-wait-after-a-power-cut.md)
 - [On a site with too few cores, excess writes wait in their clients (open)](excess-writes-wait-in-their-clients.md)
 - [One write of very many keys that are not cached stops its log (partly open)](write-of-many-cold-keys-stops-a-log.md)
@@ -32,13 +31,14 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [An old peer stops a primary again for a loss that it accepted (open)](old-peer-stops-a-primary-for-an-accepted-loss.md)
 - [`recover` waits for a node that was off while the others restarted (open)](roll-call-is-not-renewed-below-full-width.md)
 - [A drill entered a backup by ways that no agent had noted (partly open)](drill-enters-a-backup-unnoted.md)
+- [A failover that is refused after its grant stops both sites (open)](refused-failover-stops-both-sites.md)
+- [A grant that was called off blocks a later cold start (open)](old-grant-blocks-a-cold-start.md)
 
 ## Stated limits
 
 [No server could notice these.](../proofs-0.5.0.md)
 
 - [A clone of a standby confirms what the original lacks](a-clone-confirms-for-the-original.md)
-- [`SCAN` missed the keys of a node whose address another had taken (partly open)](scan-misses-a-node-whose-address-was-taken.md)
 - [A command that is sent again counts twice](resent-command-counts-twice.md)
 - [A wait in a later packet can confirm before its unawaited write](wait-in-a-later-packet-misses-its-write.md)
 
@@ -414,6 +414,8 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [An old primary that was cut off went on taking writes](cut-off-primary-takes-writes.md)
 - [A receiver's drill stopped the primary by way of its witness](a-receivers-drill-reaches-the-primary-through-its-witness.md)
 - [A fenced primary served again after `accept-loss` had emptied its logs](emptied-log-gets-a-first-lease.md)
+- [A `promote` that was killed in its wait left no site serving](killed-promote-leaves-no-site-serving.md)
+- [`witness remove --force` left the old pact grantable](broken-pact-stays-grantable.md)
 - [A rebuilt primary that was cut off answered for data that it lacked](rebuilt-primary-takes-silence-for-consent.md)
 - [A refused `peer add` of a drill's copy deposed production](refused-peer-add-deposes-production.md)
 - [In a disaster, DR's status advised `peer remove`](status-in-a-disaster-advises-peer-remove.md)
@@ -475,6 +477,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [A table could be lost unseen while its commit was stalled](table-is-lost-while-its-commit-stalls.md)
 - [A takeover reported a loss when it had all that it needed](takeover-reports-a-loss-it-could-rule-out.md)
 - [On a thin link that buffers, a backlog was sent over and over](thin-link-never-catches-up.md)
+- [A silent lander cost a quiet node two seconds](silent-lander-costs-a-quiet-node-two-seconds.md)
 - [A heartbeat on too few disks was confirmed and shipped](torn-heartbeat-is-confirmed-and-shipped.md)
 - [The clocks' trial ended by a date that every clock denied](trial-ends-by-a-date-that-all-clocks-deny.md)
 - [A twin of the standby takes confirmed writes](twin-standby-takes-confirmed-writes.md)
@@ -770,6 +773,11 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 
 ## Fixed since 0.4.1
 
+- [A standby's earlier change brought a removed user back](earlier-change-undoes-a-removal.md)
+- [`SCAN` missed the keys of a node whose address another had taken](scan-misses-a-node-whose-address-was-taken.md)
+- [A deleted round went unnoticed in a bucket that keeps versions](deleted-round-passes-in-a-bucket-with-versions.md)
+- [A primary that was put back forgot its pact](primary-that-was-put-back-forgets-its-pact.md)
+- [A standby that was told of its loss was promoted with no warning](standby-that-was-told-of-a-loss-is-promoted.md)
 - [`replay` let the wall clocks expire a key early](replay-dates-a-deadline-across-an-outage.md)
 - [A reader of a dropped branch's log went on in the next branch's](log-reader-goes-on-in-the-next-branch.md)
 - [A chain that began at the floor hid a loss of 0.4.0](chain-at-the-floor-hides-a-loss.md)

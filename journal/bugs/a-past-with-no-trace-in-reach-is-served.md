@@ -25,7 +25,7 @@ No rule can do more if no peer answers. Take the moment of the snapshot, and let
 If at most m nodes are off, that site must come back by itself, and its primary must not wait for DR. Waiting for nodes that the file lists but that never joined fails in the same way.
 
 A node that has run since, but holds none of a log's later blocks, stops that log only until `recover --force`. A tester put back etcd and six of seven disks, and one log was then served short beside the seventh.
-That node had a landing stream's later history. But a stream frees a log's entries once they are stored, so it is no sure witness, and none was built.
+That node had a landing stream's later history. But a stream frees a log's entries once they are stored, so it is no sure witness, and none was built. `OpenBugOfABystander.ItIsNotHeededAfterAForcedRecover` is expected to fail.
 
 A peer that was added after the snapshot [is now heard too](site-that-was-put-back-ignores-a-later-peer.md).
 

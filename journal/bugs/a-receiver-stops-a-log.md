@@ -27,5 +27,10 @@ A false claim either invents a term, or lengthens the last real one. The primary
 | A MAC of each batch's term and position, which the receiver keeps in memory and stores now and then. | A true claim goes unheeded if both sites restart, which weakens a promise. |
 | The same MAC in the `Chunk`, which the sink and the landers store as it comes. | Sound. It must survive the merging of landed chunks, a takeover, a trim and a seed, and be checked by `Scales`. That changes takeover and trimming, so it needs the model first. |
 | The same MAC as a new kind of effect, which puts a row and passes every filter. | Sound, and flushes and seeds carry it unaided. But each commit and heartbeat writes a row, and a receiver whose state is not open cannot testify. |
+| The same MAC in each batch, which a receiver's sink commits in its directory before the entries. Receivers get no landers. | Sound, and no takeover, trim or seed changes. But each batch then costs a receiver two commits of its own, which is the cost that landing removed. |
 
 The key need not be in the TLS folder. One that is made at finalizing and kept in the settings survives any loss of a log's end, so operators would have no new step. A log that has no key heeds claims as it does now.
+
+A second look chose the MAC in the `Chunk`, as the only sound one that adds no commit and no row. It was not started, since shipping, the landers and the hedges were all being rewritten that day.
+Heeding a receiver only after all of a log's holders have restarted would narrow the bug, but it needs a stored flag, and is a third patch.
+The same proof would let a primary heed a later receiver. `OpenBugOfALaterPeer.OneThatOnlyReceivesStopsNoPrimaryThatWasPutBack` keeps that case.

@@ -16,5 +16,8 @@
 
 **Tests** `test_a_drill_does_not_reach_a_backup_through_the_receivers_own_standby` and `test_a_drill_does_not_begin_the_logs_that_a_backup_still_lacks`, which failed before.
 
-**Open** The third. The index has the right that the last run saw. `test_a_drill_is_refused_though_no_agent_has_run_since_its_right_was_taken` is expected to fail.
-The promoted site could ask its former primary, which in a drill is usually alive. A drill behind a cut link would still pass.
+**The third** The index has the right that the last run saw. So before an agent takes a promoted site's reign, it now asks that site's former primary, which in a drill is usually alive. If that still leads, and says that the site only receives, the agent notes it and refuses.
+`test_a_drill_is_refused_though_no_agent_has_run_since_its_right_was_taken` was an expected failure.
+
+**Open** A drill still passes if that primary is silent, or the agent reads a standby of the receiver. The same test keeps the first case as an expected failure.
+The cause is that no peer is told of its right. The primary's word should carry it, and a promotion should record it in the reign.

@@ -24,3 +24,6 @@ The manual of 0.4.0 promises Y its page, so X gets it too. A token in every repl
 `OpenBug.AReaderOfTheLogThatReconnectsWithNoTokenGoesOnAcrossAFork` is expected to fail.
 
 **Ended in 0.5.0** A reader with no token now [gets an error wherever the log may have forked](../waits-name-their-write.md#readers-of-a-log-with-no-token).
+
+That first missed a standby's source, whose losses it knows only by the terms that name them. It took a term of 0.4.0, or one that it had forgotten, for one with no loss. Both now count as a possible fork, by the rule that past reads already had.
+`DirectoryState.AStandbysLogMayHaveForkedWhereNoTermTells` failed before. The price is an error for a reader with no token, at a standby that is upgraded before its source.

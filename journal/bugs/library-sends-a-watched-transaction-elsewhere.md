@@ -42,4 +42,4 @@ And that a reset after the reply to `EXEC` means that the reply was lost. A mode
 - Another transaction of the same kind takes the error, or the transaction watches the lost keys again but does not read them again.
 
 **Not built.** The new owner hears nothing if the watch's node dies while the one that keeps its copy is dead or silent. It may hear too late on a slow network, and it hears nothing from the other site. A watch that was closed cleanly does not follow a later move.
-To close those, each `WATCH` and each end of one would have to be an entry of the log, and for a promotion `WATCH` would have to wait for the standby.
+To close those, each `WATCH` and each end of one would have to be an entry of the log, and for a promotion `WATCH` would have to wait for the standby. `OpenBug.ALostWatchDoesNotFollowASwitchover` is expected to fail.

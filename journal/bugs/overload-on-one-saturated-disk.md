@@ -25,4 +25,9 @@ The test failed with this code unchanged. Run on 40 seeds in place of its one, i
 An idle fellow had begun to probe only seven periods before, so by the rule for fitful disks it still seemed quick, though two of those probes were late. The exception for a fellow that has just turned noisy allowed only one.
 It now allows any number, if all are in the latest eight periods. Then 1 seed of 60 failed. The change was not run on separate machines.
 
-**Left** In that seed the burst was leaving the window of 40 periods, and the idle fellows had timed only its end. Comparing only periods that both nodes timed should end both cases.
+In that seed the burst was leaving the window of 40 periods, and the idle fellows had timed only its end.
+
+## The third time
+
+Cheaper reads shifted the timing again, and the test's own seed met that case. So the rule that a fellow must have timed four of its last eight periods is gone. A node now counts, against each fellow, only those of its late periods that the fellow timed too.
+A fitful disk among idle fellows is therefore shunned later, since they probe only once it asks. `Symptoms.AnOldBurstThatIdleFellowsTimedOnlyInPartMakesNoDiskStandOut` was an expected failure before.

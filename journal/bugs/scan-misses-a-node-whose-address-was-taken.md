@@ -1,4 +1,4 @@
-# `SCAN` missed the keys of a node whose address another had taken (partly open)
+# `SCAN` missed the keys of a node whose address another had taken
 
 **Found by** a model that [tested scans](../testing-time-and-scans-0.5.0.md).
 
@@ -10,5 +10,6 @@
 
 **Test** `test_a_scan_misses_nothing_though_a_node_of_another_name_replaces_its_last`, which failed before.
 
-**Open** If the first node lives on at another address, no record has its old one, and the scan is still short. A member's record would have to keep former addresses for an hour.
-`test_a_scan_misses_nothing_though_its_last_address_goes_to_another_running_node` is expected to fail.
+**Then** The first node could live on at another address, and no record had its old one. From level 4 a member's record keeps the addresses that it has had within the hour, measured in etcd's revisions like a log's former owners. Before that, a node's restart makes its logs' owners unknown, so the scan is refused.
+Keeping them for good would need no revisions, but every reuse of an address would repeat keys for ever.
+`test_a_scan_misses_nothing_though_its_last_address_goes_to_another_running_node` was an expected failure.

@@ -14,9 +14,25 @@
 
 **Tests** `ForgetfulStandby.ThatWasToldWhatItLacksIsPromotedOnlyByForce` and `ThatGotWhatItLackedNeedsNoForce`, which both failed before, and `ThatWasNeverToldNeedsNoForce`.
 
-**What remains**
+## The probe came first
 
-- A standby may answer a probe before it asks, even one that has lost a node since it opened. Its source then lowers the watermark, and names the old one only as possible. If the source dies before it has shipped the entries, `promote` gives no warning. `OpenBugOfAStandby.ASourceThatLowersItsWatermarkFirstNeverTellsOfTheLoss` keeps the case. The tests above first healed the whole link, and one run in six then got no refusal. They now let only questions cross. The answer needs a field for the highest watermark ever seen, apart from the inherited end.
-- The standby is still read without the entries once its source is silent, and `status` does not know of the note.
-- The word is lost if the owner ends before etcd has it, or if etcd is lost or put back afterwards.
-- A log that hears the word during its takeover is closed instead. It gives errors, and `promote` treats it as any closed log.
+**Showed** A standby could answer a probe before it asked. Its source then lowered the watermark, and named the old one only as possible. If the source died, `promote` gave no warning.
+Even a standby that had been told was read without the entries once its source was silent, and `status` said that it `would serve at once`.
+
+**Cause** The source gave up the only record of the loss before the standby had one. And `status` had its own, shorter list of `promote`'s refusals.
+
+**Invariant** A source lowers a watermark only on the answer to a probe that named it, and a log that is short of it answers only once etcd has the note.
+
+**Fix** The probe carries the watermark. While etcd is down, the standby answers that its copy cannot be relied on, which withdraws the watermark and keeps the figure. An early probe names none, so an answer to it that is below the stored watermark is asked for again.
+An owner that inherits arrears reads the note, and silence excuses nothing until it has. `promote` and `status` now call one function, `WhyMayLack`.
+
+**Rejected** We had planned a field in `Recalled` for the highest watermark ever seen. That figure is in one owner's memory, and it reaches the standby only if that asks. A source that dies after its probe, or whose log moves, would still have told nothing.
+
+**Cost** A standby that has lost entries gets none while its etcd is down. One whose source is gone for good gives errors until it is promoted by force.
+
+**Tests** `ForgetfulStandby.ThatAnsweredAProbeBeforeItAskedIsPromotedOnlyByForce`, `LetsItsSourceForgetNothingThatEtcdLacks` and `ThatWasToldWhatItLacksIsNotReadShortOnceItsSourceIsGone` failed before. The model has `PROBE_UNTOLD` and `TOLD_EXCUSED`. Each dry run in `unawaited_test.cc` now checks that the log's status agrees. That showed one more difference: only `promote` asked third sites for the primary's word. A standby whose source is silent now asks them too, and stores the answer.
+
+**What remains** These need a second loss of the evidence, and so are [a loss that leaves no trace](../../docs/concepts/guarantees.md#a-loss-that-leaves-no-trace).
+
+- The source's owner crashes with a watermark that it has not stored, before it has reached the standby.
+- The standby's etcd is lost or put back after the note, and before the entries have come.

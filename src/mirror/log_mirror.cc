@@ -14,13 +14,13 @@ LogMirror::LogMirror(OpenLog& open_log, PeerLinks& links, const MirrorOptions& o
     : open_log_(open_log), links_(links), options_(options), sink_(open_log) {
   scope_.Spawn(FollowPeers());
   scope_.Spawn(RecordWhatIsKept());
-  scope_.Spawn(SeeArrearsThrough(open_log, links));
+  scope_.Spawn(SeeArrearsThrough(open_log, links, sink_.lacks()));
   if (open_log.id() == LogId{}) {
     scope_.Spawn(KeepTellingWhereabouts(open_log));
     scope_.Spawn(KeepSpreadingWord(open_log));
     scope_.Spawn(KeepComparingAges(open_log));
   }
-  scope_.Spawn(HeedLateWitnesses(open_log, links, [this] {
+  scope_.Spawn(HeedLateWitnesses(open_log, links, sink_.lacks(), [this] {
     std::vector<Peer> forked;
     for (const auto& [name, shipper] : shippers_) {
       if (shipper->status().obstacle == Obstacle::kFork) forked.push_back(shipper->peer());
@@ -43,6 +43,9 @@ void LogMirror::RestartShipper(const std::string& peer) {
 }
 
 void LogMirror::Forget(const std::string& peer) {
+  if (const Peer* entry = open_log_.state().settings.FindPeer(peer)) {
+    std::ignore = EndRelayingOf(open_log_.context.cluster, open_log_.id(), entry->id);
+  }
   open_log_.MoveWatermark(peer, WatermarkMove::Clear());
   RestartShipper(peer);
 }

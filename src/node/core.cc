@@ -24,10 +24,13 @@
 #include "node/joining/membership.h"
 #include "node/joining/recovery_deputy.h"
 #include "node/joining/roster.h"
+#include "node/load/load_keeper.h"
+#include "node/load/load_reading.h"
 #include "node/requests/log_requests.h"
 #include "node/requests/primary_search.h"
 #include "node/time/clock_keeper.h"
 #include "node/time/completeness.h"
+#include "node/users/user_keeper.h"
 #include "storage/repair/verdict_hook.h"
 
 namespace harbor {
@@ -112,7 +115,13 @@ class RunningCore final : public Core {
     network_.HandleForwarding(server_);
     ServeLogRequests(server_, cluster_, *host_);
     primary_search_.emplace(cluster_, server_, [this] { return Source(); });
-    fencing_.emplace(cluster_, server_);
+    fencing_.emplace(cluster_, server_, surroundings_.promote);
+    users_.emplace(cluster_, server_);
+    if (surroundings_.measure_power) {
+      server_.Handle<GetLoad>(
+          [this](GetLoad) { return Ready(ReadLoad(surroundings_, options_.self, *host_)); });
+      load_keeper_.emplace(cluster_, server_);
+    }
     scope_.Spawn(RunUntilDismissed());
   }
 
@@ -131,8 +140,12 @@ class RunningCore final : public Core {
             .streams = host_->StreamStatus(),
             .branch_logs = host_->BranchStatus(),
             .fence = fencing_->status(),
-            .detours = network_.Status()};
+            .detours = network_.Status(),
+            .relayed = host_->relay().All(),
+            .users = users_->status()};
   }
+
+  void SetFileUsers(UserAccounts accounts) override { users_->SetFileUsers(std::move(accounts)); }
 
   Task<std::optional<PrimaryMap>> FindPrimaryMap() override { return primary_search_->Find(); }
 
@@ -155,7 +168,7 @@ class RunningCore final : public Core {
   }
 
   Peer Source() {
-    for (uint32_t number = 0; number < cluster_.settings().logs; ++number) {
+    for (uint32_t number = 0; number < cluster_.view().log_count(); ++number) {
       if (!host_->Find(LogId{number})) continue;
       const Origin& origin = host_->Get(LogId{number}).open_log.state().origin;
       if (!origin.addresses.empty()) return {origin.name, origin.addresses};
@@ -232,6 +245,8 @@ class RunningCore final : public Core {
   std::optional<LogHost> host_;
   std::optional<PrimarySearch> primary_search_;
   std::optional<Fencing> fencing_;
+  std::optional<UserKeeper> users_;
+  std::optional<LoadKeeper> load_keeper_;
   RecoveryDeputy deputy_{cluster_, server_, surroundings_.recover};
   Future<> dismissed_;
   Scope scope_;

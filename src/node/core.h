@@ -1,7 +1,9 @@
 #pragma once
 
 #include "cluster/members/records/slot_map.h"
+#include "core/base/cpu_power.h"
 #include "log/owner/served_log.h"
+#include "node/fencing/unattended.h"
 #include "node/messages/core_options.h"
 #include "node/messages/identity_messages.h"
 #include "node/messages/status_messages.h"
@@ -30,6 +32,10 @@ struct Surroundings {
   std::function<Task<>(std::vector<Member>)> recover;
   // Whether NTP has set the machine's wall clock.
   std::function<bool()> is_clock_synchronized = [] { return false; };
+  // Without it, logs are placed by count.
+  std::function<CpuPower()> measure_power;
+  // See FailoverKeeper.
+  PromoteUnattended promote;
 };
 
 // A whole node but for its client and HTTP ports. Destroying it is a crash.
@@ -44,6 +50,8 @@ class Core {
   virtual Cluster& cluster() = 0;
   virtual RpcServer& server() = 0;
   virtual NodeStatus Status() = 0;
+  // For comparison with those of other sites.
+  virtual void SetFileUsers(std::map<std::string, UserRecord::Account> accounts) = 0;
   // Asks other clusters, once.
   virtual Task<std::optional<PrimaryMap>> FindPrimaryMap() = 0;
 

@@ -121,6 +121,9 @@ class FakeLog final : public ServedLog {
 
   Future<Position> Submit(std::shared_ptr<Job> job) override { return Add(std::move(job), false); }
   Future<Position> Read(std::shared_ptr<Job> job) override { return Add(std::move(job), true); }
+  Instant TickAfter(Instant time, Duration period) const override {
+    return has_ticks ? time + period - time.time_since_epoch() % period : Instant{};
+  }
 
   std::shared_ptr<KeyWaiters> waiters() override { return waiters_; }
 
@@ -180,6 +183,7 @@ class FakeLog final : public ServedLog {
   // What every peer says that it keeps, if that is not what the settings ask.
   std::optional<Filter> copy_filter;
   bool knows_filters = true;
+  bool has_ticks = false;
   std::deque<Pending> pending;
   size_t jobs = 0;
   mutable size_t watermark_reads = 0;

@@ -71,6 +71,7 @@ class FakeCore final : public Core {
   RpcServer& server() override { return server_; }
   NodeStatus Status() override { return status; }
   Task<std::optional<PrimaryMap>> FindPrimaryMap() override { co_return std::nullopt; }
+  void SetFileUsers(std::map<std::string, UserRecord::Account> /*accounts*/) override {}
   Task<> Leave() override { co_return; }
   Task<> UntilDismissed() override { std::abort(); }
 

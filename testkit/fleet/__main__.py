@@ -23,7 +23,7 @@ PHASES = {
     "stop": "kill this host's processes",
 }
 # What one run may set otherwise than the plan does.
-RUN_SETTINGS = ("rate", "seconds", "calm", "tail")
+RUN_SETTINGS = ("rate", "seconds", "read_percent", "calm", "tail")
 
 
 def declare_plan(parser: argparse.ArgumentParser) -> None:
@@ -43,6 +43,9 @@ def declare_plan(parser: argparse.ArgumentParser) -> None:
     add("--logs", type=int, help="by default one for each of the primary's nodes")
     add("--rate", type=int, help="requests a second; by default 5,000 for each of those nodes")
     add("--txn-percent", type=int, default=10, help="those that are payment transactions")
+    add("--read-percent", type=int, default=10, help="reads beside them, as for harbor bench")
+    add("--exposure", action=argparse.BooleanOptionalAction, default=True,
+        help="measure it; 0.4.1 needs a patch for that")
     add("--burst-ms", type=float, default=5, help="as for harbor bench")
     add("--accounts", type=int, default=1_000_000, help="opened in each log")
     add("--fill-writes", type=int, default=1_000_000, help="that each log takes beforehand")
@@ -75,8 +78,9 @@ def parse() -> argparse.Namespace:
             add("--wait", type=float, default=120, help="seconds to wait for the other hosts")
         if phase == "run":
             add("--disaster", action="store_true", help="end by killing the primary under load")
+        if phase in ("run", "promote"):
             for setting in RUN_SETTINGS:
-                add(f"--{setting}", type=int, help="in place of the plan's, for this run")
+                add(f"--{setting.replace('_', '-')}", type=int, help="in place of the plan's")
     return parser.parse_args()
 
 

@@ -31,7 +31,10 @@ class Client:
         plan = self.host.plan
         return [str(word) for word in (
             plan.client, "bench", "-c", plan.file(site), "--user", "admin", "--password-file",
-            plan.folder / f"{site}-tls" / "admin.password", *flags)]
+            self.password_file(site), *flags)]
+
+    def password_file(self, site: str) -> Path:
+        return self.host.plan.folder / f"{site}-tls" / "admin.password"
 
     def share(self, at: float) -> list[object]:
         return ["--clients", len(self.host.plan.clients), "--client", self.index,
@@ -43,7 +46,8 @@ class Client:
         payments = ["--txn-percent", plan.txn_percent, "--accounts", accounts,
                     "--first-account", part * accounts] if plan.txn_percent else []
         return self.bench(site, *self.share(at), "--rate", plan.rate, "--burst-ms", plan.burst_ms,
-                          "--by-node", "--record", self.record(load), *payments, *flags)
+                          "--read-percent", plan.read_percent, "--by-node", "--record",
+                          self.record(load), *payments, *flags)
 
     def start(self) -> None:
         wait_for(lambda: all(self.host.status(site).get("current") for site in SITES),
@@ -71,7 +75,9 @@ class Client:
                        faults=len(plan.faults()))
         # The primary is to die with writes in flight.
         ending = [plan.seconds + 1, "--drain-seconds", 1] if disaster else [plan.seconds]
-        command = self.full_load("primary", load, self.number, at, "--seconds", *ending)
+        exposure = ["--exposure", plan.file("dr"), "--exposure-password-file",
+                    self.password_file("dr")] if plan.exposure else []
+        command = self.full_load("primary", load, self.number, at, *exposure, "--seconds", *ending)
         with watching(self.host, load, at):
             self.offer(command, "primary", at + min(FLOW_SECONDS, plan.calm))
 

@@ -44,6 +44,8 @@ class Plan:
     logs: int
     rate: int
     txn_percent: int
+    read_percent: int
+    exposure: bool
     burst_ms: float
     accounts: int
     fill_writes: int

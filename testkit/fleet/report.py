@@ -1,115 +1,59 @@
 """Merges the hosts' outputs into a table with a column for each build, and one plot."""
 
 import argparse
-import json
 import math
 import statistics
 import sys
 from collections import defaultdict
 from collections.abc import Iterator
-from functools import cached_property
-from operator import itemgetter
 from pathlib import Path
 
-from ..launcher.cluster import Json
-from ..launcher.shell import run
-from ..launcher.stages import describe_worst
+from ..launcher.stages import Stages, bounds_of, describe_worst
+from .breakdown import Breakdown
+from .outputs import Outputs, percentile
 from .watch import STAGE_SECONDS
 
 # A fault's figure is the worst lag until the next fault or return, or for this long.
 FAULT_SECONDS = 6
-CAUGHT_UP_MS = 500
 SETTLING_SECONDS = 10
-FAULT_NAMES = {"lose": "loses its disks", "kill": "is killed", "silence": "goes silent",
-               "return": "returns"}
 
 Rows = Iterator[tuple[str, str]]
 
 
-def percentile(values: list[float], percent: float) -> float:
-    return sorted(values)[math.ceil(len(values) * percent / 100) - 1]
-
-
-class Outputs:
-    """Those of one run, anywhere under a folder."""
-
-    def __init__(self, folder: Path, options: argparse.Namespace) -> None:
-        self.folder = folder
-        self.options = options
-        self.load = f"run{options.number}"
-        if not self.records(self.load):
-            raise RuntimeError(f"{folder} has no record of {self.load}")
-        self.plan = self.notes(f"{self.load}-plan")[0]
-        # Each by its own host's clock.
-        self.starts = {note["host"]: note["at"] for note in self.notes(f"{self.load}-start")}
-        self.run = self.merge(self.load, "--series", "--to", self.plan["seconds"])
-        self.ticks_per_second = 1000 / self.run["series"]["tick_ms"]
-
-    def records(self, load: str) -> list[Path]:
-        return sorted(self.folder.rglob(f"{load}-*.rec"))
-
-    def merge(self, load: str, *flags: object) -> Json:
-        return dict(json.loads(run(self.options.client, "bench", "--json", *flags, "--report",
-                                   *self.records(load))))
-
-    def notes(self, name: str) -> list[Json]:
-        return sorted((json.loads(line) for file in self.folder.rglob(f"{name}.jsonl")
-                       for line in file.read_text().splitlines()), key=itemgetter("time"))
-
-    def second_of(self, note: Json) -> float:
-        return float(note["time"] - self.starts[note["host"]])
-
-    def lags(self, first: float, end: float) -> list[float]:
-        return list(self.run["series"]["worst_lag_ms"][round(first * self.ticks_per_second):
-                                                       round(end * self.ticks_per_second)])
-
-    @cached_property
-    def spans(self) -> list[tuple[float, float]]:
-        """The whole run, less the cut and its catch-up."""
-        end = self.plan["seconds"]
-        if not self.options.cut or self.options.cut[0] >= end:
-            return [(0, end)]
-        cut, healed = self.options.cut
-        behind = next((tick for tick, lag in enumerate(self.lags(healed, end))
-                       if lag <= CAUGHT_UP_MS), math.inf)
-        caught_up = healed + behind / self.ticks_per_second
-        return [(0, cut)] + ([(caught_up, end)] if caught_up <= end - 1 else [])
-
+class Report(Outputs):
     def lag_rows(self) -> Rows:
-        lags = [lag for span in self.spans for lag in self.lags(*span)]
-        yield "**Worst log's lag, p99 ms**", f"**{percentile(lags, 99):,.0f}**"
-        yield "The same, p50 and max", f"{percentile(lags, 50):,.0f}; {max(lags):,.0f}"
-        yield "Its p99 before any fault", f"{percentile(self.lags(0, self.plan['calm']), 99):,.0f}"
+        for figure in self.figures:
+            lags = [lag for span in self.spans for lag in self.lags(*span, figure)]
+            calm = self.lags(0, self.plan["calm"], figure)
+            yield f"**Worst log, *{figure}*: p99 ms**", f"**{percentile(lags, 99):,.0f}**"
+            yield f"*{figure}*: p50; p90; max; p99 before any fault", "; ".join(
+                f"{ms:,.0f}" for ms in (percentile(lags, 50), percentile(lags, 90), max(lags),
+                                        percentile(calm, 99)))
         # Histograms merge over one span only, so these are those of the worse.
         parts = [self.merge(self.load, "--from", math.ceil(first), "--to", int(end))
                  for first, end in self.spans]
-        for label, field in (("Lag per write", "lag_ms"), ("Write", "write_ms")):
-            yield f"{label}, p99 ms", f"{max(part[field]['p99'] for part in parts):,.0f}"
+        for label, field in (("Exposure of a write", "exposure_ms"), ("Lag of a write", "lag_ms"),
+                             ("Write", "write_ms"), ("Read", "read_ms")):
+            if all(part.get(field) for part in parts):
+                yield f"{label}: p50; p99 ms", "; ".join(
+                    f"{max(part[field][share] for part in parts):,.0f}" for share in ("p50", "p99"))
         yield "Seconds that count", ", ".join(f"{a:.0f} to {b:.0f}" for a, b in self.spans)
         rate = self.run["acknowledged_per_second"]
         yield "Acknowledged a second, of those offered", f"{rate:,} of {self.plan['rate']:,}"
+        yield "Reads a second", f"{self.run.get('reads_per_second', 0):,}"
         yield "Unknown, refused, unsent, wrong", ", ".join(
             f"{self.run[count]:,}" for count in ("unknown", "refused", "unsent", "wrong"))
         yield "Clients' logs reported", f"{self.run['lanes']} of {self.run['lanes_in_run']}"
 
-    def events(self) -> list[tuple[float, str]]:
-        events = [(float(second), label) for second, label in self.options.event
-                  if float(second) < self.plan["seconds"]]
-        for fault in self.notes(f"{self.load}-faults"):
-            whole = fault["site"] == "dr" or len(fault["nodes"]) > 1
-            who = fault["site"].replace("dr", "DR") + (" machine" if whole else " server")
-            events.append((self.second_of(fault), f"A {who} {FAULT_NAMES[fault['kind']]}"))
-        return sorted(events)
-
     def fault_rows(self) -> Rows:
         events = self.events()
-        worst = defaultdict(list)
-        for (second, label), (following, _) in zip(events, [*events[1:], (math.inf, "")]):
-            worst[label].append(max(self.lags(second, min(second + FAULT_SECONDS, following)),
-                                    default=0))
-        for label, lags in sorted(worst.items()):
-            yield (f"{label}: worst lag, median and max ms",
-                   f"{statistics.median(lags):,.0f}; {max(lags):,.0f} ({len(lags)} times)")
+        spans, end = defaultdict(list), (self.plan["seconds"], "")
+        for (second, label), (following, _) in zip(events, [*events[1:], end]):
+            spans[label].append((second, min(second + FAULT_SECONDS, following)))
+        for label in sorted(spans):
+            yield (f"{label}: worst ms each time, of {'; '.join(self.figures)}", "; ".join(
+                ", ".join(f"{max(self.lags(*span, figure), default=0):.0f}"
+                          for span in spans[label]) for figure in self.figures))
         done = sum(note["kind"] != "return" for note in self.notes(f"{self.load}-faults"))
         yield "Scheduled faults that took place", f"{done} of {self.plan['faults']}"
 
@@ -127,7 +71,7 @@ class Outputs:
                    f"{statistics.median(shares.values()):.0f}; {shares[worst]:.0f} on {worst}")
 
     def disaster_rows(self) -> Rows:
-        load = f"promoted{self.options.number}"
+        load = f"promoted{self.number}"
         for promotion in self.notes(f"{load}-promotion"):
             yield "Promotion, s", f"{promotion['seconds']:.1f}"
         if self.records(load):
@@ -145,29 +89,43 @@ class Outputs:
 
     def remarks(self) -> Iterator[str]:
         yield "slowed: " + " ".join(self.plan["slow"])
-        stages: dict[int, Json] = defaultdict(dict)
+        stages: dict[int, dict[str, Stages]] = defaultdict(dict)
         for note in self.notes(f"{self.load}-stages"):
             end = int(self.second_of(note) // STAGE_SECONDS) * STAGE_SECONDS
-            stages[end] |= note["stages"]
+            stages[end] |= {node: bounds_of(times) for node, times in note["times"].items()}
         windows = [(max(self.lags(end - STAGE_SECONDS, end)), end) for end in stages
                    if any(first + STAGE_SECONDS <= end <= last for first, last in self.spans)]
         for lag, end in sorted(windows, reverse=True)[:3]:
             yield (f"{lag:,.0f} ms in seconds {end - STAGE_SECONDS} to {end}: "
                    + describe_worst(stages[end], "max"))
+        failed = defaultdict(list)
         for failure in self.notes("failures"):
-            yield f"{failure['host']} failed in {failure['phase']}: {failure['error']}"
+            failed[failure["phase"], failure["error"]].append(failure["host"])
+        for (phase, error), hosts in failed.items():
+            yield f"{hosts[0]} and {len(hosts) - 1} more failed in {phase}: {error}"
+
+    def breakdown(self) -> Iterator[str]:
+        loaded = Breakdown(self, self.load)
+        yield from loaded.stages()
+        yield from loaded.hosts()
+        if "exposure" in self.figures:
+            yield from loaded.tail()
+        if self.records(load := f"promoted{self.number}"):
+            promoted = Breakdown(self, load)
+            yield from ("Promoted:", "", *promoted.stages(), *promoted.hosts())
 
 
-def draw(builds: dict[str, Outputs], picture: Path) -> None:
+def draw(builds: dict[str, Report], picture: Path) -> None:
     from matplotlib.figure import Figure  # The table does without it.
 
     figure = Figure(figsize=(10, 5), dpi=110, layout="constrained")
     lag, rate = figure.subplots(2, sharex=True, height_ratios=[3, 1])
     for name, outputs in builds.items():
         seconds = outputs.plan["seconds"]
-        lags = outputs.lags(0, seconds)
+        lags = outputs.lags(0, seconds, outputs.figures[0])
         lag.plot([tick / outputs.ticks_per_second for tick in range(len(lags))],
-                 [value or math.nan for value in lags], linewidth=0.5, alpha=0.8, label=name)
+                 [value or math.nan for value in lags], linewidth=0.5, alpha=0.8,
+                 label=f"{name}: {outputs.figures[0]}")
         done = [second["acknowledged"] for second in outputs.run["series"]["seconds"]]
         rate.stairs(done[:seconds], baseline=None)
     for second, _ in next(iter(builds.values())).events():
@@ -192,7 +150,9 @@ def main() -> None:
     add("--plot", type=Path, help="a .png or .svg file")
     options = parser.parse_args()
     try:
-        builds = {name: Outputs(Path(folder or name), options)
+        events = [(float(second), label) for second, label in options.event]
+        builds = {name: Report(Path(folder or name), options.client, options.number, options.cut,
+                               events)
                   for name, _, folder in (build.partition("=") for build in options.builds)}
         columns = [outputs.rows() for outputs in builds.values()]
     except (OSError, RuntimeError) as error:
@@ -204,6 +164,8 @@ def main() -> None:
     print(f"| What | {' | '.join(builds)} |\n| --- |" + " ---: |" * len(builds))
     for label in dict.fromkeys(label for column in columns for label in column):
         print(f"| {label} | {' | '.join(column.get(label, '') for column in columns)} |")
+    for name, outputs in builds.items():
+        print("", f"Where the time went, in {name}:", "", *outputs.breakdown(), sep="\n")
 
 
 if __name__ == "__main__":

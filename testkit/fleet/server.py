@@ -1,7 +1,6 @@
 """The part that a host of either site plays in each phase."""
 
 import math
-import re
 import signal
 import time
 from contextlib import ExitStack
@@ -10,7 +9,7 @@ from dataclasses import asdict, dataclass
 from ..launcher.slowing import capped, slowed, stuttering
 from .host import Host, sleep_until
 from .plan import FLOW_SECONDS, PROMOTED_LOAD_AT, Fault
-from .watch import metrics, total, watching
+from .watch import metrics, served, total, watching
 
 DATA_BLOCKS, STRIPE_BLOCKS = 10, 14
 LOOK_AHEAD_SECONDS = 3
@@ -78,16 +77,11 @@ class Server:
         plan = self.host.plan
         sleep_until(at + min(FLOW_SECONDS, plan.calm - LOOK_AHEAD_SECONDS))
         after = metrics(self.host)
-        logs = len(self.served(before) & self.served(after))
+        logs = sum(log < plan.logs for log in served(before) & served(after))
         due = logs * plan.rate / plan.logs * (time.time() - at)
         taken = total(after, "harbor_entries_total") - total(before, "harbor_entries_total")
         if taken < due / 20:
             raise RuntimeError(f"the load is not flowing: {taken:.0f} writes here, of {due:.0f}")
-
-    def served(self, texts: dict[str, str]) -> set[str]:
-        """Without the streams, whose numbers are higher than any log's."""
-        held = re.findall(r'harbor_log_open\{.*log="(\d+)".* 1\n', "".join(texts.values()))
-        return {log for log in held if int(log) < self.host.plan.logs}
 
     def can_bear_loss(self) -> bool:
         """Whether every stripe would stay readable, though earlier rebuilds may be unfinished."""

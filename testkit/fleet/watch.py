@@ -4,6 +4,8 @@ import base64
 import os
 import re
 import ssl
+import subprocess
+import sys
 import threading
 import time
 from collections import defaultdict
@@ -12,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from ..launcher.stages import scrape, stages_between
+from ..launcher.stages import scrape, times_between
 from .host import Host, stat_of
 
 STAGE_SECONDS = 10
@@ -31,6 +33,26 @@ def total(texts: dict[str, str], name: str) -> float:
                for value in re.findall(rf"^{name}\{{.*\}} (\S+)", text, re.M))
 
 
+def served(texts: dict[str, str]) -> set[int]:
+    """The open logs. Streams have higher numbers than any log."""
+    return set(map(int, re.findall(r'harbor_log_open\{.*log="(\d+)".* 1\n',
+                                   "".join(texts.values()))))
+
+
+def machine_counters() -> dict[str, float]:
+    """CPU is in ticks of the kernel's clock."""
+    user, nice, system, idle, iowait, irq, softirq, stolen = ticks = [
+        int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
+    # A tunnel's traffic passes two devices, so the busiest stands for all.
+    sent_bytes, sent_packets = max(
+        (int(words[9]), int(words[10])) for words in map(
+            str.split, Path("/proc/net/dev").read_text().replace(":", " ").splitlines()[2:]))
+    return {"seconds": time.monotonic(), "ticks": sum(ticks), "user": user + nice,
+            "system": system + irq + softirq, "idle": idle + iowait, "iowait": iowait,
+            "unused": idle, "stolen": stolen, "sent_bytes": sent_bytes,
+            "sent_packets": sent_packets}
+
+
 def counters(texts: dict[str, str]) -> dict[str, float]:
     """Sums over the nodes, and over every label but the method."""
     sums: dict[str, float] = defaultdict(float)
@@ -46,35 +68,47 @@ class Watch:
     def __init__(self, host: Host, load: str) -> None:
         self.host = host
         self.load = load
-        self.machine: list[int] = []
+        self.machine: dict[str, float] = {}
         self.ticks: dict[int, int] = {}
         self.scraped: dict[str, tuple[list[int], str]] = {}
 
     def note_cpu(self) -> None:
-        machine = list(map(int, Path("/proc/stat").read_text().split()[1:9]))
+        machine = machine_counters()
         ticks = {}
         for pid in self.host.pids(self.host.nodes + self.host.etcd):
             with suppress(OSError):
                 ticks[pid] = sum(map(int, stat_of(pid)[11:13]))
         if self.machine:
-            spent = [now - then for now, then in zip(machine, self.machine)]
+            spent = {name: round(now - self.machine[name], 3) for name, now in machine.items()}
             servers = sum(used - self.ticks.get(pid, 0) for pid, used in ticks.items())
-            self.host.note(f"{self.load}-cpu", ticks=sum(spent), idle=spent[3] + spent[4],
-                           stolen=spent[7], server_seconds=servers / os.sysconf("SC_CLK_TCK"))
+            self.host.note(f"{self.load}-cpu", **spent, server_ticks=servers,
+                           server_seconds=servers / os.sysconf("SC_CLK_TCK"))
         self.machine, self.ticks = machine, ticks
 
     def note_stages(self) -> None:
-        stages, texts = {}, metrics(self.host)
+        times, texts = {}, metrics(self.host)
         for node, text in texts.items():
             if not text:
                 continue
             pids = self.host.pids([node])
             if node in self.scraped:
                 earlier_pids, earlier = self.scraped[node]
-                stages[node] = stages_between(earlier if pids == earlier_pids else "", text)
+                times[node] = times_between(earlier if pids == earlier_pids else "", text)
             self.scraped[node] = pids, text
-        self.host.note(f"{self.load}-stages", stages=stages)
+        self.host.note(f"{self.load}-stages", site=self.host.site, times=times)
         self.host.note(f"{self.load}-counters", counters=counters(texts))
+
+
+@contextmanager
+def noting_stalls(host: Host, load: str) -> Iterator[None]:
+    command = ["setpriv", "--pdeathsig", "KILL", sys.executable,
+               str(Path(__file__).with_name("stalls.py")), host.name]
+    with (host.out / f"{load}-stalls.jsonl").open("a") as notes:
+        with subprocess.Popen(command, stdout=notes) as watcher:
+            try:
+                yield
+            finally:
+                watcher.kill()
 
 
 @contextmanager
@@ -86,7 +120,7 @@ def watching(host: Host, load: str, start: float) -> Iterator[None]:
             note()
 
     watch = Watch(host, load)
-    with ThreadPoolExecutor() as pool:
+    with noting_stalls(host, load), ThreadPoolExecutor() as pool:
         # A signal may come while a thread starts, and the pool would then wait for it for ever.
         try:
             watchers = [pool.submit(repeat, watch.note_cpu, 1)]

@@ -4,10 +4,15 @@ import re
 import ssl
 import urllib.request
 from collections import defaultdict
+from collections.abc import Mapping
 from http.client import HTTPException
+from itertools import pairwise
 from statistics import median_low
 
+from .cluster import Json
+
 BUCKET = re.compile(r'^harbor_stage_seconds_bucket\{.*stage="(\w+)".*le="([^"]+)"\} (\S+)', re.M)
+SUM = re.compile(r'^harbor_stage_seconds_sum\{.*stage="(\w+)".*\} (\S+)', re.M)
 
 # For each stage, the bound in ms under which these shares of its times fell.
 Stages = dict[str, dict[str, float]]
@@ -26,15 +31,36 @@ def scrape(url: str, login: str = "", tls: ssl.SSLContext | None = None) -> str:
         return ""
 
 
-def stages_between(before: str, after: str) -> Stages:
-    """Both are metrics of one process."""
+def times_between(before: str, after: str) -> dict[str, Json]:
+    """Both are metrics of one process. For each stage, the `count` of its times, their sum in `ms`,
+    and how many were `below` each bound in ms."""
     earlier = {(stage, bound): float(count) for stage, bound, count in BUCKET.findall(before)}
-    counts: dict[str, dict[float, float]] = defaultdict(dict)
+    earlier_sums = dict(SUM.findall(before))
+    counts: dict[str, dict[str, int]] = defaultdict(dict)
     for stage, bound, count in BUCKET.findall(after):
-        counts[stage][float(bound) * 1000] = float(count) - earlier.get((stage, bound), 0)
-    return {stage: {name: min(bound for bound, count in below.items() if count >= share * total)
-                    for name, share in SHARES.items()}
-            for stage, below in counts.items() if (total := max(below.values())) > 0}
+        counts[stage][f"{float(bound) * 1000:g}"] = round(
+            float(count) - earlier.get((stage, bound), 0))
+    return {stage: {"count": total, "below": counts[stage],
+                    "ms": round(1000 * (float(seconds) - float(earlier_sums.get(stage, 0))), 1)}
+            for stage, seconds in SUM.findall(after) if (total := max(counts[stage].values())) > 0}
+
+
+def bounds_of(times: dict[str, Json]) -> Stages:
+    return {stage: {name: min(float(bound) for bound, count in one["below"].items()
+                              if count >= share * one["count"]) for name, share in SHARES.items()}
+            for stage, one in times.items()}
+
+
+def stages_between(before: str, after: str) -> Stages:
+    return bounds_of(times_between(before, after))
+
+
+def quantile(below: Mapping[str, int], share: float) -> float:
+    """In ms, as if the times were spread evenly between two bounds."""
+    points = [(0.0, 0), *sorted((float(bound), count) for bound, count in below.items())]
+    wanted = share * points[-1][1]
+    (low, fewer), (high, more) = next(pair for pair in pairwise(points) if pair[1][1] >= wanted)
+    return low + (high - low) * (wanted - fewer) / (more - fewer)
 
 
 def describe_worst(nodes: dict[str, Stages], share: str = "p99") -> str:

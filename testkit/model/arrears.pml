@@ -4,8 +4,9 @@
  * its log, a landing stream forgets a batch, or the log moves. The standby may be below full width, and then stores nothing.
  *
  *   shows_all_confirmed   no read lacks a confirmed entry, unless the source was silent when it was last asked
- *   is_read_without_it    a standby that has found its source silent is read
+ *   is_read_without_it    a standby that has found its source silent is read, unless it was told what it lacks
  *   told_needs_force      a standby that was told that it lacks confirmed entries, and has not got them, is promoted only by force
+ *   shows_all_told        nor is it read
  *   others_need_none      no other needs force on that account
  *
  * Each of these weakenings must fail:
@@ -19,10 +20,16 @@
  *   NO_EXCUSE       silence does not suspend it
  *   TOLD_IN_MEMORY  only the owner that was told knows of it
  *   TOLD_IN_LOG     the word is kept in the log, which stores nothing below full width
+ *   PROBE_UNTOLD    a source lowers its watermark on an answer that the standby gave without storing the word
+ *   TOLD_EXCUSED    silence excuses a standby that was told
  *   ALL_POSSIBLE    what it only may have confirmed needs force too
  *
- * Hearing the word and storing it in etcd (mirror/loss/known_lack.h) are one step here.
+ * Hearing the word and storing it in etcd (mirror/loss/lack_keeper.h) are one step here.
  */
+
+#if defined(TOLD_IN_MEMORY) || defined(TOLD_IN_LOG) || defined(PROBE_UNTOLD)
+#define OF_PROMOTION  /* These break both promises, and must be seen to break that one. */
+#endif
 
 #define MOST 3
 #define UNKNOWN 255
@@ -34,19 +41,31 @@ byte owed;                /* Of the standby's owner. */
 bool is_named, is_excused, must_ask;  /* The last is in the directory, or follows from the holders' restart. */
 bool is_cut, is_narrow, was_silent;
 byte watermark;           /* What the source is sure of. */
-byte told, stored;        /* The most of that which the standby heard while it lacked it, and its record. */
-bool shows_all_confirmed, is_read_without_it, told_needs_force, others_need_none;
+byte told, stored;        /* The most of that which met a standby that lacked it, in a question or a probe, and its record. */
+bool shows_all_confirmed, is_read_without_it, told_needs_force, shows_all_told, others_need_none;
 
 #ifdef NO_EXCUSE
 #define Excused false
 #else
 #define Excused is_excused
 #endif
-#ifdef NARROW
-#define PutsOff (held < owed && !Excused && !is_narrow)
+#ifdef TOLD_EXCUSED
+#define Lacks false
 #else
-#define PutsOff (held < owed && !Excused)
+#define Lacks (held < stored)
 #endif
+#ifdef NARROW
+#define PutsOff (held < owed && !Excused && !is_narrow || Lacks)
+#else
+#define PutsOff (held < owed && !Excused || Lacks)
+#endif
+
+inline Tell() {
+  told = (held < watermark -> Max(told, watermark) : told)
+}
+inline Store() {
+  stored = (held < watermark -> Max(stored, watermark) : stored)
+}
 
 inline Doubt() { owed = UNKNOWN; is_named = false; is_excused = false; must_ask = true; was_silent = false }
 
@@ -56,7 +75,8 @@ end:
   :: atomic { written < MOST -> written++ }
   :: atomic { is_cut = !is_cut }
   :: atomic { is_narrow = !is_narrow }
-  :: atomic { inherited = written; highest = 0 }  /* The source's log moves. */
+  :: atomic { inherited = written; highest = 0 }  /* The source's log moves, */
+  :: atomic { inherited = written; highest = 0; watermark = 0 }  /* perhaps without its watermark. */
   :: atomic {
        !is_cut && !is_narrow && held < written -> held++;
        if
@@ -69,6 +89,10 @@ end:
        !is_cut && !is_narrow ->
        owed = (!is_named && written < owed -> written : owed);
        confirmed = Max(confirmed, held);
+       Tell();
+#ifndef PROBE_UNTOLD
+       Store();
+#endif
        watermark = held;
 #ifdef FORGETS
        highest = held; inherited = 0
@@ -107,13 +131,16 @@ end:
 #else
        owed = (!is_named && Max(highest, inherited) < owed -> Max(highest, inherited) : owed);
 #endif
-       told = (held < watermark -> Max(told, watermark) : told);
+       Tell();
 #if defined(TOLD_IN_LOG)
-       stored = (is_narrow -> stored : told);
+       if
+       :: !is_narrow -> Store()
+       :: else
+       fi;
 #elif defined(ALL_POSSIBLE)
        stored = Max(told, owed);
 #else
-       stored = told;
+       Store();
 #endif
        is_named = true; is_excused = false; was_silent = false
      }
@@ -122,7 +149,7 @@ end:
 #ifdef SILENCE_ENDS
        owed = 0;
 #endif
-       is_read_without_it = !PutsOff;
+       is_read_without_it = !PutsOff || held < told;
        assert(is_read_without_it)
      }
   /* `promote` looks. */
@@ -139,5 +166,8 @@ end:
        shows_all_confirmed = held >= confirmed || was_silent;
        assert(shows_all_confirmed)
      }
+#ifndef OF_PROMOTION
+  :: atomic { !PutsOff -> shows_all_told = held >= told; assert(shows_all_told) }
+#endif
   od
 }

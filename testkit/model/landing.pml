@@ -14,6 +14,7 @@
  *   NO_ORDER          a lander obeys a request that is older than the last one
  *   RELEASE_SHOWN     a lander lets go of entries that the owner has only in memory
  *   STALE_GRANT       the source counts what landed under a grant that the owner's receipt lacks
+ *   CLAIM_LATE        a probe's answer claims what the owner has collected since it last proved its ownership
  *   ONE_STREAM        reads and revocations ask the first stream only
  *
  * Assumed, since takeover.pml checks it: a log or a stream is a register that only its newest owner can
@@ -156,6 +157,12 @@ proctype Owner(byte o) {
   :: d_step { doing[o] == Reading && (heard[o] & NEEDED) == NEEDED && o == owner ->
        Absorb(o); no_stale_read = shown[o] >= due[o]; assert(no_stale_read);
        no_stale_read = false; due[o] = 0; doing[o] = Serving }
+#ifdef CLAIM_LATE
+  :: d_step { o <= owner && doing[o] == Reading -> Absorb(o); confirmed = confirmed | Below(shown[o]); Check() }
+#else
+  /* The answer to a probe, which waits for no store. */
+  :: d_step { o == owner && doing[o] == Serving -> confirmed = confirmed | Below(shown[o]); Check() }
+#endif
   :: d_step { o == owner && stored < shown[o] -> stored = shown[o] }
   :: d_step { o == owner && doing[o] != Revoking && shown[o] < POSITIONS ->
        shown[o]++; stored = shown[o];

@@ -9,7 +9,8 @@
  * With LOSS, an operator may give up what stream 0 held. With STOPS, an owner may stop and tell etcd that its grant
  * is spent, which etcd may forget.
  * With WAYBILLS, each batch that goes to a stream has its owner's leave to be shipped by the lander, which does so
- * as early as it may. Shipping later, as for a silent owner only, is no worse. No code does this yet.
+ * as early as it may. Shipping later, as for a silent owner only, is no worse. It was built and not kept:
+ * see journal/shipping-before-replying.md.
  *
  * The invariants:
  *   nothing_lost    An entry that was acknowledged or shown is at its position in every later owner's log,

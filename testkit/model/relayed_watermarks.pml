@@ -1,4 +1,4 @@
-/* Watermarks that a node other than the log's owner works out, and answers for. No code does this yet.
+/* Watermarks that a node other than the log's owner works out, and answers for, as RelayTable does.
  * docs/internals/testing.md says how to run it.
  *
  * One log of POSITIONS entries is shipped to one standby. The owner and its site's landers ship any entry under any
@@ -11,6 +11,9 @@
  * relay its watermark, with the period that it then knew: the base. The relay ignores a base of an earlier period than
  * it has. It joins receipts of that period onto the base, and answers with the result and the period. The owner may
  * adopt such an answer. Either node restarts at any step.
+ *
+ * The code takes fewer steps than these. A base reaches the relay only with a receipt of its grant, and no owner adopts
+ * an answer. In place of a base between two grants, the relay is told to say nothing until all earlier bases have lapsed.
  *
  * A period is a grant (odd) or the time between two (even). Every answer of the sink names its period.
  *

@@ -49,7 +49,8 @@ class Backups : public Pasts {
   Task<> Prune(Duration keep) { pruned = co_await PruneBackup(store, keep, false, progress); }
   Task<> Verify() {
     const BackupContents contents = co_await ReadExistingContents(store);
-    const auto damage = co_await VerifyBackup(store, contents, {0, plan().logs - 1}, progress);
+    const auto damage =
+        co_await VerifyBackup(store, contents, {0, plan().log_map().size() - 1}, progress);
     if (!damage.empty()) throw Error(Fault::kCorrupt, *damage.begin());
   }
 

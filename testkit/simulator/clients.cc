@@ -237,6 +237,7 @@ Task<Position> Clients::RunJob(Ledger& ledger, std::shared_ptr<ServedLog> log, R
   auto connection = in_turn ? ConnectionTo(log) : std::make_shared<uint64_t>();
   const auto job = std::make_shared<RecordingJob>(deployment_.rng(), request, ++writes_,
                                                   deployment_.plan(), std::move(connection));
+  job->is_patient = writes_ % 2 == 0;
   const Ledger::Start start = ledger.Begin();
   auto position = co_await (in_turn ? log->Submit(job) : log->Read(job)).Outcome();
   spdlog::debug("{}: request {} {} -> {}", ledger.name(), Raw(request), job->observation.receipt,

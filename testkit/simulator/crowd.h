@@ -22,6 +22,9 @@ class Crowd {
   Verb Switchover(Site& from, Site& to);
   Verb Rejoin(Site& site, Site& primary, bool reseed);
 
+  // From now on a standby may promote itself.
+  void AllowPromotions() { promoted_ = true; }
+
   // Returns once the command has ended or is suspended.
   Command& Begin(Verb verb, size_t steps_before_suspension);
   Result<> Run(Verb verb) { return Resume(Begin(std::move(verb), 0)); }

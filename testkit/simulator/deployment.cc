@@ -5,7 +5,7 @@
 namespace harbor::simulate {
 
 Deployment::Deployment(uint64_t seed, Plan plan) : world_(seed), plan_(std::move(plan)) {
-  for (uint32_t log = 0; log < plan_.logs; ++log) {
+  for (uint32_t log = 0; log < plan_.log_map().size(); ++log) {
     logs_.push_back(LogId{log});
   }
   world_.fabric().intercept = [this](const sim::Fabric::Message& message) {

@@ -4,6 +4,7 @@
 
 #include "cluster/members/placement/landing_streams.h"
 #include "cluster/members/site/founders.h"
+#include "testkit/simulator/witness_host.h"
 
 namespace harbor::simulate {
 
@@ -30,6 +31,7 @@ Faults::Faults(Deployment& deployment, Limits limits)
             {"death of an owner and its stream", &Faults::KillOwnerWithStream},
             {"stranded owner", &Faults::StrandOwnerWithStream},
             {"disturbed landing", &Faults::DisturbLanding},
+            {"ambush in a change of term", &Faults::AmbushChangeOfTerm},
             {"isolation", &Faults::Isolate},
             {"split site", &Faults::SplitSite},
             {"cut link", &Faults::CutLink},
@@ -128,6 +130,7 @@ void Faults::UnlistLostFounders(Site& site) {
 void Faults::Heal() {
   spdlog::info("HEAL");
   ambush_.reset();
+  awaits_revocation_ = false;
   muted_.clear();
   while (!undos_.empty()) {
     undos_.extract(undos_.begin()).mapped()();
@@ -190,7 +193,9 @@ sim::Fabric::Fate Faults::Intercept(const sim::Fabric::Message& message) {
   }
   fate.delay += PathDelay(message.from, message.to) + PathDelay(message.to, message.from);
   InterceptLanding(message, fate);
-  if (ambush_ && ambush_->method == message.method && ambush_->countdown-- == 0) {
+  if (ambush_ && ambush_->method == message.method &&
+      (ambush_->sender.empty() || ambush_->sender == message.from.name) &&
+      ambush_->countdown-- == 0) {
     ambush_.reset();
     Spring(rng_.Chance(0.7) == (message.reply == nullptr) ? message.from : message.to, fate);
   }
@@ -198,6 +203,7 @@ sim::Fabric::Fate Faults::Intercept(const sim::Fabric::Message& message) {
 }
 
 void Faults::Spring(const sim::Host& host, sim::Fabric::Fate& fate) {
+  if (host.site == WitnessHost::kName) return;
   Site& site = deployment_.site(host.site);
   const auto node = std::ranges::find(site.nodes(), host.name, &Node::name);
   if (node == site.nodes().end() || node->gone) return;

@@ -36,6 +36,7 @@ class Faults {
   struct Ambush {
     std::string method;
     size_t countdown = 0;
+    std::string sender;  // Empty for any.
   };
 
   struct Path {
@@ -116,6 +117,7 @@ class Faults {
   void KillOwnerWithStream(Site& site, Node& node);
   void StrandOwnerWithStream(Site& site, Node& node);
   void DisturbLanding(Site& site, Node& node);
+  void AmbushChangeOfTerm(Site& site, Node& node);
   void InterceptLanding(const sim::Fabric::Message& message, sim::Fabric::Fate& fate);
   Node& SomeOwner(Site& site, Node& otherwise);
   // The owners of the streams that one of the node's logs has named, in order.
@@ -139,7 +141,8 @@ class Faults {
   std::set<std::string> foreign_;  // Running on another cluster's disk.
   std::set<std::string, std::less<>> methods_seen_;
   std::optional<Ambush> ambush_;
-  std::set<std::string> muted_;  // About to die, in the middle of sending.
+  bool awaits_revocation_ = false;  // On a standby. Its owner is then ambushed.
+  std::set<std::string> muted_;     // About to die, in the middle of sending.
   std::set<std::string> stragglers_;
   std::map<std::string, Path> slow_paths_;           // By node.
   std::map<std::string, std::string> stranded_;      // By owner: the one lander that it reaches.

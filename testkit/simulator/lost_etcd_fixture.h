@@ -25,6 +25,20 @@ inline void CutPower(const Nodes& nodes) {
   }
 }
 
+// Yields a function that stops the site, and puts its nodes' disks back as they are now.
+inline std::function<void()> SnapshotOfDisks(Site& site) {
+  std::map<Node*, sim::Drive::Image> images;
+  for (Node& node : site.nodes()) {
+    images[&node] = node.machine.drive().SyncedImage();
+  }
+  return [images] {
+    for (const auto& [node, image] : images) {
+      node->machine.LosePower();
+      node->machine.drive().Restore(image);
+    }
+  };
+}
+
 class LostEtcdTest : public testing::Test {
  protected:
   static constexpr LogId kLog = Scenario::kLog;

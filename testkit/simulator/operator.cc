@@ -59,7 +59,7 @@ Task<> Operator::Promote(Site& site, bool consistent) {
   Exporter exporter(*this);
   const Instant began = Now();
   const Promotion promotion = co_await harbor::Promote(
-      console, {.consistent = consistent ? &exporter : nullptr, .force = true});
+      console, {.consistent = consistent ? &exporter : nullptr, .force = true, .unfenced = true});
   RequireAllAwaited(site, promotion, Now() - began);
   // The command exits with 1, and a user runs it again.
   for (const Promotion::Log& log : promotion.logs) {

@@ -21,9 +21,11 @@ int64_t NumberIn(const load::Reply& reply) {
 }  // namespace
 
 Payers::Payers(Deployment& deployment) : deployment_(deployment) {
+  const LogMap map = deployment.plan().log_map();
   for (const LogId log : deployment.logs()) {
+    if (!map.FirstSlotOf(log)) continue;
     Bytes key;
-    for (size_t tag = 0; key.empty() || LogOfSlot(SlotOf(key), deployment.plan().logs) != log;) {
+    for (size_t tag = 0; key.empty() || map.LogOf(SlotOf(key)) != log;) {
       key = fmt::format("account{{{}}}", tag++);
     }
     accounts_.push_back({log, key});

@@ -124,6 +124,7 @@ Plan DrawPlan(sim::Rng& rng) {
     most = std::min<size_t>(most, 200);
   }
   plan.options.open_log.store_interval = rng.OneOf<Duration>({20ms, 500ms, 500ms, 3s});
+  if (plan.options.open_log.store_interval != 3s) plan.options.open_log.warm_from_entries = 1;
   // Nodes then get streams of their own, and lose them, as their logs come and go.
   if (plan.options.blocks.journal_bytes == 8 * kKiB) plan.options.busy_bytes_per_second = 200;
   if (rng.Chance(0.02)) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "core/base/log_map.h"
 #include "node/messages/core_options.h"
 #include "testkit/fakes/memory_engine.h"
 #include "testkit/world/rng.h"
@@ -26,7 +27,8 @@ struct SitePlan {
 // The clusters of one run. The first site is the primary.
 struct Plan {
   std::vector<SitePlan> sites;
-  uint32_t logs = 1;
+  uint32_t logs = 1;  // The first ones.
+  Splits splits;      // Every site has these children from its start.
   uint64_t ship_bytes_per_second = 0;
   size_t large_value_bytes = 12000;   // At most. One value in fifty is large.
   size_t every_value_bytes = 0;       // If set, all values have this size instead.
@@ -37,9 +39,12 @@ struct Plan {
   MemoryEngineOptions engine;
   double cold_share = 0;  // Of lookups, those that miss the caches.
   Duration longest_cold_read{};
-  int cpu_percent = 0;  // Of a core, which each node seems to use.
-  bool drills = false;  // Whether branches are made and dropped beside the story.
+  int cpu_percent = 0;          // Of a core, which each node seems to use.
+  bool places_by_load = false;  // Each machine then seems to have one core.
+  bool drills = false;          // Whether branches are made and dropped beside the story.
   FormatLevel ceiling = FormatLevel::kNewest;  // Of the nodes at first, and so the sites' level.
+
+  LogMap log_map() const { return {logs, splits}; }
 };
 
 enum class Topology : uint8_t { kAlone, kPair, kFanOut, kChain, kRing, kDiamond };

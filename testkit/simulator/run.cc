@@ -7,6 +7,7 @@
 #include "testkit/simulator/story.h"
 #include "testkit/simulator/stream_story.h"
 #include "testkit/simulator/upgrades.h"
+#include "testkit/simulator/witness_story.h"
 
 namespace harbor::simulate {
 namespace {
@@ -58,6 +59,14 @@ RunSummary TellStreamStory(uint64_t seed) {
   return SummaryOf(scenario);
 }
 
+RunSummary TellWitnessStory(uint64_t seed) {
+  sim::Rng rng(Mix(seed));
+  Deployment deployment(seed, DrawPlanForWitness(rng));
+  LogPlan(deployment.plan());
+  rng.Chance(0.5) ? TellStoryBesideWitness(deployment) : TellFailoverStory(deployment);
+  return SummaryOf(deployment);
+}
+
 RunSummary TellMainStory(uint64_t seed) {
   sim::Rng rng(~seed);
   Plan plan = DrawPlan(rng);
@@ -106,8 +115,8 @@ RunSummary TellMainStory(uint64_t seed) {
 
 RunSummary RunSeed(uint64_t seed) {
   const RunSummary first = TellMainStory(seed);
-  if (seed % 9 != 4) return first;
-  const RunSummary second = TellStreamStory(seed);
+  if (seed % 9 != 4 && seed % 9 != 7) return first;
+  const RunSummary second = seed % 9 == 4 ? TellStreamStory(seed) : TellWitnessStory(seed);
   return {first.trace_hash ^ second.trace_hash, first.events + second.events,
           first.answers + second.answers, first.simulated + second.simulated};
 }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/operate/recover.h"
+#include "cli/operate/unattended.h"
 #include "cluster/members/placement/landing_streams.h"
 #include "core/runtime/promise.h"
 #include "testkit/simulator/deployment.h"
@@ -43,6 +44,9 @@ Site::Site(Deployment& deployment, SitePlan plan)
                               : deployment.sites().front().ledger(log).timeline();
     ledgers_.emplace_back(deployment.verdict(), fmt::format("{} log {}", name(), Raw(log)),
                           plan_.filter, timeline);
+  }
+  for (const auto& [log, child] : deployment.plan().splits.children()) {
+    etcd().Apply({.put = {{ChildKey(log), PackMeta(child)}}});
   }
 }
 
@@ -268,11 +272,15 @@ Task<> Site::ServeAs(Node& node) {
     return RecoverAsDeputy(node.machine.network(), node.machine.meta(), OptionsFor(node).initial,
                            std::move(listed));
   };
+  std::function<CpuPower()> measure_power;
+  if (deployment_.plan().places_by_load) {
+    measure_power = [] { return CpuPower{.millicores = 1000, .speed = 1000}; };
+  }
   std::unique_ptr<Core> core = co_await Core::Start(
       {machine.network(), machine.disk(), machine.meta(), engines, cpu_time,
        [this] { return backlog_bytes; }, MeasureSimulatedSpeed, [this] { return core_wait; },
        [] { return Duration{}; }, [] { return std::nullopt; }, recover,
-       [&node] { return node.is_synchronized; }},
+       [&node] { return node.is_synchronized; }, measure_power, PromoteAsDeputy},
       OptionsFor(node));
   node.core = &machine.Own(std::move(core));
   const std::unique_ptr<Node, void (*)(Node*)> forget(&node, [](Node* it) { it->core = nullptr; });

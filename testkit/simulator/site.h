@@ -60,6 +60,8 @@ class Site {
   size_t backlog_bytes = 0;        // Of clients' requests, on each node.
   Duration core_wait{};            // Of each node, at each turn of its loop.
 
+  uint64_t entries_adopted = 0;  // By warm heirs, in all.
+
   // The ceiling of the program that a node starts. By default, the plan's.
   std::function<FormatLevel(const Node&)> installed;
 

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "storage/blocks/messages.h"
 #include "testkit/simulator/faults.h"
 
 namespace harbor::simulate {
@@ -60,7 +61,26 @@ void Faults::DisturbLanding(Site& site, Node& /*node*/) {
   UndoLater([this, &site] { disturbed_landing_.erase(site.name()); });
 }
 
+// The heir's term has the sink store, record and append in turn. It is struck in one of those.
+void Faults::AmbushChangeOfTerm(Site& /*site*/, Node& /*node*/) {
+  for (Site& site : deployment_.sites()) {
+    Node* owner = site.Owner(rng_.Pick(deployment_.logs()));
+    if (owner == nullptr || owner->gone || !site.view().settings.TakesWrites()) continue;
+    awaits_revocation_ = true;
+    Crash(site, *owner);
+  }
+}
+
 void Faults::InterceptLanding(const sim::Fabric::Message& message, sim::Fabric::Fate& fate) {
+  if (awaits_revocation_ && message.method == Collect::kMethod && message.reply == nullptr) {
+    if (const auto request = Unpack<Collect>(message.request);
+        request.close && request.linearizable && request.term != TermId{}) {
+      awaits_revocation_ = false;
+      const Code code = deployment_.site(message.from.site).plan().code;
+      const size_t blocks = rng_.Below(4 * (code.k + code.m));
+      ambush_ = {std::string(AppendBlocks::kMethod), blocks, message.from.name};
+    }
+  }
   const bool lands = message.method.starts_with("landing.");
   const auto is_stranded = [&](const sim::Host& one, const sim::Host& other) {
     const auto stranded = stranded_.find(one.name);

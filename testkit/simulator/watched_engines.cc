@@ -8,6 +8,16 @@
 namespace harbor::simulate {
 namespace {
 
+// Adopting it applies its runs, so the ledger checks them as it does a replay.
+struct KeptRuns final : WarmBuffer {
+  Task<bool> Apply(std::vector<std::shared_ptr<const Run>> more) override {
+    runs.insert(runs.end(), more.begin(), more.end());
+    co_return true;
+  }
+
+  std::vector<std::shared_ptr<const Run>> runs;
+};
+
 class WatchedEngine final : public Engine {
  public:
   WatchedEngine(std::unique_ptr<FileStore> files, std::unique_ptr<Engine> engine,
@@ -40,6 +50,12 @@ class WatchedEngine final : public Engine {
       run = std::make_shared<const Run>(std::move(changed));
     }
     co_await engine_->Apply(std::move(runs));
+  }
+
+  Task<> Adopt(std::unique_ptr<WarmBuffer> buffer) override {
+    const Position before = applied().position;
+    co_await Apply(std::move(dynamic_cast<KeptRuns&>(*buffer).runs));
+    site_.entries_adopted += applied().position - before;
   }
 
   bool HasRoomForLargeRun() const override { return site_.engines_have_room; }
@@ -109,6 +125,8 @@ class Factory final : public EngineFactory {
     co_return std::make_unique<WatchedEngine>(std::move(watched), std::move(engine), stored, site_,
                                               node_, deployment_.verdict());
   }
+
+  std::unique_ptr<WarmBuffer> NewWarmBuffer() override { return std::make_unique<KeptRuns>(); }
 
  private:
   Site& site_;

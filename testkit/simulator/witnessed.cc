@@ -4,7 +4,6 @@
 
 #include "cli/operate/witness.h"
 #include "core/runtime/racers.h"
-#include "node/fencing/witness_server.h"
 
 namespace harbor::simulate {
 namespace {
@@ -24,13 +23,20 @@ Task<Position> Send(Node& node, LogId log, bool writes) {
   co_return co_await (writes ? served->Submit(job) : served->Read(job)).Get();
 }
 
+FenceStatus VerdictOf(Site& site) {
+  for (Node& node : site.nodes()) {
+    if (node.core == nullptr) continue;
+    const auto entered = node.machine.Enter();
+    const Added<FenceStatus> fence = node.core->Status().fence;
+    if (fence && fence->obstacle) return *fence;
+  }
+  return {};
+}
+
 }  // namespace
 
-Witnessed::Witnessed(Deployment& deployment, const Crowd& crowd)
-    : deployment_(deployment),
-      crowd_(crowd),
-      machine_(deployment.world().AddMachine(kName, kName)) {
-  Restart();
+Witnessed::Witnessed(Deployment& deployment, Crowd& crowd)
+    : WitnessHost(deployment), deployment_(deployment), crowd_(crowd) {
   for (Site& site : deployment.sites()) {
     HARBOR_CHECK(!site.etcd().on_commit);
     site.etcd().on_commit = [this, &site](const MetaStore::Transaction& transaction) {
@@ -45,20 +51,32 @@ Witnessed::~Witnessed() {
   for (Site& site : deployment_.sites()) {
     site.etcd().on_commit = nullptr;
   }
-  machine_.Crash();
-}
-
-void Witnessed::Restart() {
-  machine_.Start();
-  const auto entered = machine_.Enter();
-  machine_.Own(std::make_unique<WitnessServer>(machine_.network()));
 }
 
 Crowd::Verb Witnessed::Set(Site& primary, const std::string& heir) {
-  return [&primary, change = WitnessChange{kName, machine_.address(), heir}](Command& command) {
+  return [&primary, change = WitnessChange{kName, machine().address(), heir}](Command& command) {
     spdlog::info("COMMAND witness set on {}, heir {}", primary.name(), change.heir);
     return Finish(SetWitness(command.Open(primary), change));
   };
+}
+
+Crowd::Verb Witnessed::SetFailover(Site& primary, FailoverPolicy::Mode mode, Duration max_loss) {
+  return [=, this, &primary](Command& command) {
+    spdlog::info("COMMAND witness set on {}, mode {}", primary.name(), static_cast<int>(mode));
+    return Record(command.Open(primary), mode, max_loss);
+  };
+}
+
+// A command that fails may have recorded its policy, or left the one before.
+Task<> Witnessed::Record(harbor::Site& primary, FailoverPolicy::Mode mode, Duration max_loss) {
+  const std::optional<Duration> allowed =
+      mode == FailoverPolicy::Mode::kAutomatic ? std::optional(max_loss) : std::nullopt;
+  if (allowed) crowd_.AllowPromotions();
+  allowed_loss_ = std::max(allowed_loss_, allowed);
+  co_await SetWitness(primary, {kName, machine().address(), "", mode, max_loss});
+  // A primary that has been replaced unheard no longer sets the policy.
+  const Site* leader = crowd_.Leader();
+  if (leader != nullptr && leader->name() == primary.name()) allowed_loss_ = allowed;
 }
 
 Crowd::Verb Witnessed::Remove(Site& primary, bool force) {
@@ -68,14 +86,10 @@ Crowd::Verb Witnessed::Remove(Site& primary, bool force) {
   };
 }
 
-std::optional<std::string> Witnessed::Obstacle(Site& site) {
-  for (Node& node : site.nodes()) {
-    if (node.core == nullptr) continue;
-    const auto entered = node.machine.Enter();
-    const Added<FenceStatus> fence = node.core->Status().fence;
-    if (fence && fence->obstacle) return fence->obstacle;
-  }
-  return std::nullopt;
+std::optional<std::string> Witnessed::Obstacle(Site& site) { return VerdictOf(site).obstacle; }
+
+std::optional<std::string> Witnessed::FailoverObstacle(Site& site) {
+  return VerdictOf(site).failover_obstacle;
 }
 
 void Witnessed::AwaitFence(Site& primary) {
@@ -88,8 +102,27 @@ void Witnessed::SawCommit(Site& site) {
   const Settings now = site.view().settings;
   const Settings before = std::exchange(settings_[site.name()], now);
   const bool is_promoted = before.IsFrozen() && now.TakesWrites() && now.era > before.era;
-  if (is_promoted && before.witness && !crowd_.HasTriedUnfenced(site)) {
+  const auto* promoting = before.role.As<roles::Promoting>();
+  const bool is_failover =
+      is_promoted && promoting != nullptr && promoting->by == roles::Promoting::By::kFailover;
+  if (is_failover) JudgeFailover(site, before.followed);
+  if (is_failover || (is_promoted && before.witness && !crowd_.HasTriedUnfenced(site))) {
     fenced_.insert(before.followed.Rank());
+  }
+}
+
+void Witnessed::JudgeFailover(Site& site, const Reign& ended) {
+  ++failovers_;
+  Verdict& verdict = deployment_.verdict();
+  verdict.Require(allowed_loss_.has_value(), "{} promoted itself unasked", site.name());
+  for (const LogId log : deployment_.logs()) {
+    const std::optional<LogStatus> held = site.Status(log);
+    const std::map<Position, Instant>& shown = shown_[{ended.Rank(), log}];
+    const auto lost = held && held->open ? shown.upper_bound(held->last) : shown.end();
+    if (lost == shown.end() || !allowed_loss_) continue;
+    const Duration loss = last_write_.at(ended.Rank()) - lost->second;
+    verdict.Require(loss <= *allowed_loss_, "a failover lost {} ms of log {}", loss / 1ms,
+                    Raw(log));
   }
 }
 
@@ -110,7 +143,13 @@ Task<> Witnessed::Probe(Site& site, Node& node, LogId log, bool writes) {
   const Settings& bound = served->settings();
   const Reign reign{bound.founder(), bound.era, bound.followed.stamp};
   const bool is_fenced = fenced_.contains(reign.Rank());
-  const bool is_accepted = (co_await Try(node.machine.Call(Send(node, log, writes)))).ok();
+  const Instant sent_at = Now();
+  Result<Position> answer = co_await Try(node.machine.Call(Send(node, log, writes)));
+  const bool is_accepted = answer.ok();
+  if (is_accepted && writes) {
+    shown_[{reign.Rank(), log}].try_emplace(*answer, Now());
+    last_write_[reign.Rank()] = std::max(last_write_[reign.Rank()], sent_at);
+  }
   ++(is_accepted ? tallies_[site.name()].accepted : tallies_[site.name()].refused);
   // A paused node may run it once its cluster is a standby, or the primary again.
   const Settings& after = served->settings();

@@ -59,6 +59,8 @@ class Drive::OpenFile final : public File {
     return inode_->current.copy(out.data(), out.size(), offset) == out.size();
   }
 
+  bool IsInMemory(uint64_t /*offset*/, size_t /*size*/) override { return true; }
+
   void Uncache() override {
     inode_->current = inode_->synced;
     for (const auto& write : inode_->unsynced) {

@@ -3,11 +3,13 @@
 import base64
 import hashlib
 import http.client
+import re
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
+from harness import harbor
 from harness.ports import PortRange
 
 
@@ -79,3 +81,32 @@ def test_errors_that_pass_end_no_backup_or_restore(round_trip):
 
     round_trip(fail_for_a_while)
     assert not timeouts and not slowdowns
+
+
+def test_a_bucket_that_keeps_versions_shows_that_the_newest_round_was_deleted(
+        s3, init_site, tmp_path):
+    def objects():
+        return set(re.findall("<Key>(.*?)</Key>", s3.call("GET", "kept?list-type=2").stdout))
+
+    assert s3.put("kept")
+    enable = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
+    s3.call("PUT", "kept?versioning=", enable).check_returncode()
+    url = ["s3://kept/dr", "--credentials", s3.write_credentials(tmp_path / "s3.toml")]
+    old, new = (
+        init_site(name, "--role", role, "--code", "3x", "--nodes", 3, "--logs", 1).start_all()
+        for name, role in (("old", "primary"), ("new", "standby")))
+    old.run("backup", "run", "--to", *url)
+    before = objects()
+    old.client().call("SET", "pay:1", "10")
+    old.run("backup", "run", "--to", *url)
+    for name in objects() - before:
+        s3.call("DELETE", f"kept/{name}").check_returncode()
+    assert objects() == before
+
+    assert "newest round was deleted" in new.run(
+        "backup", "restore", "--from", *url, expect=1).stderr
+    assert "newest round was deleted" in harbor("backup", "verify", *url, expect=1).stderr
+    old.run("backup", "run", "--to", *url)
+    harbor("backup", "verify", *url)
+    new.run("backup", "restore", "--from", *url)
+    assert new.client().call("GET", "pay:1") == b"10"

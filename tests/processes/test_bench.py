@@ -43,9 +43,12 @@ def await_writes(pair, count):
 def test_every_write_is_covered_and_reads_back_from_dr(shared_pair, tmp_path, workload):
     record = tmp_path / "run.rec"
     run = harbor_json("bench", "-c", shared_pair.config("primary"), *SHORT,
-                      "--workload", workload, "--record", record)
+                      "--workload", workload, "--record", record, "--read-percent", 50)
     assert run["offered"] == run["acknowledged"] == run["covered"] == 600
+    assert run["reads_offered"] == run["reads_answered"] == 300
+    assert harbor_json("bench", "--report", record)["read_ms"] == run["read_ms"]
     assert run["lag_ms"]["max"] > 0
+    assert run["worst_any_lag_ms"]["max"] <= run["worst_lag_ms"]["max"]
 
     dr = shared_pair.config("dr")
     assert harbor_json("bench", "-c", dr, "--check", record)["writes_checked"] == 600
@@ -151,6 +154,49 @@ def test_wrong_answers_fail_the_run(start_redis):
     assert harbor_json(*again, expect=1)["wrong"] == 600
 
 
+def test_unpaced_reads_keep_their_ratio(start_redis):
+    run = harbor_json("bench", "--server", start_redis(), "--rate", 0, "--pipeline", 10,
+                      "--requests", 2000, "--read-percent", 1000)
+    assert run["acknowledged"] == 2000
+    assert run["reads_answered"] == pytest.approx(20_000, abs=110)
+
+
+@pytest.mark.parametrize("hot_percent", [0, 100])
+def test_a_read_that_lacks_an_acknowledged_write_fails_the_run(hot_percent):
+    """A mock server shows each write only once the next has come."""
+    shown, held = {}, {}
+
+    class Server(socketserver.StreamRequestHandler):
+        def handle(self):
+            with contextlib.suppress(OSError):
+                while header := self.rfile.readline():
+                    words = [self.rfile.read(int(self.rfile.readline()[1:]) + 2)[:-2]
+                             for _ in range(int(header[1:]))]
+                    self.wfile.write(self.answer(*words) + b"\r\n")
+
+        def answer(self, command, key=None, value=None):
+            if command == b"GET":
+                found = shown.get(key)
+                return b"$-1" if found is None else b"$%d\r\n%s" % (len(found), found)
+            if command != b"SET":
+                return b"-ERR unknown command"
+            shown.update(held)
+            held.clear()
+            held[key] = value
+            return b"+OK"
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Server) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            run = harbor_json("bench", "--server", f"127.0.0.1:{server.server_address[1]}",
+                              "--rate", 50, "--seconds", 1, "--read-percent", 1000,
+                              "--hot-percent", hot_percent, "--hot-keys", 1, expect=1)
+        finally:
+            server.shutdown()
+    assert run["wrong"] > 0
+    assert all(example.startswith("read ") for example in run["wrong_examples"])
+
+
 def test_password_and_tls(start_redis, ports, tmp_path):
     key, certificate = tmp_path / "key.pem", tmp_path / "certificate.pem"
     subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=test",
@@ -178,3 +224,18 @@ def test_bad_input_names_its_cause(shared_pair, start_redis, tmp_path):
     harbor("bench", "--server", start_redis(), *SHORT, "--record", record)
     record.write_bytes(record.read_bytes()[:-20])
     assert "damaged" in harbor("bench", "--report", record, expect=2).stderr
+
+
+def test_the_writes_that_end_exposed_are_those_that_dr_lacks(start_pair, tmp_path):
+    pair = start_pair(dr=14)
+    record, dr = tmp_path / "run.rec", pair.config("dr")
+    bench = start_bench("-c", pair.config("primary"), "--exposure", dr, "--rate", 2000, "--seconds",
+                        600, "--drain-seconds", 5, "--hot-percent", 0, "--record", record)
+    await_writes(pair, 500)
+    pair.link("--cut")
+    await_writes(pair, 100)
+    bench.send_signal(signal.SIGINT)
+    run = finish(bench)
+    found = json.loads(harbor("bench", "-c", dr, "--check", record, "--acknowledged", "--json",
+                              expect=1).stdout)
+    assert 0 < found["missing"] == run["exposed_at_end"] <= run["acknowledged"] - run["covered"]

@@ -1,7 +1,8 @@
-"""The bench's probes of lag, against two mock servers that have a log each."""
+"""The bench's probes of lag, against mock servers."""
 
 import binascii
 import contextlib
+import itertools
 import socketserver
 import threading
 
@@ -54,3 +55,40 @@ def test_a_log_that_is_opening_holds_up_no_probe_of_its_heirs_other_log():
                           "--seconds", 0.3, "--drain-seconds", 60, "--timeout-seconds", 60)
     assert went_on == [True]
     assert run["covered"] == 600
+
+
+def test_a_relay_covers_writes_for_the_any_figure_while_the_owner_tells_nothing():
+    """The relay covers only the first 100 writes, and the owner none."""
+    positions = itertools.count(1)
+
+    class Server(socketserver.StreamRequestHandler):
+        def handle(self):
+            self.tells_positions = False
+            with contextlib.suppress(OSError):
+                while header := self.rfile.readline():
+                    words = [self.rfile.read(int(self.rfile.readline()[1:]) + 2)[:-2]
+                             for _ in range(int(header[1:]))]
+                    self.wfile.write(self.answer(words).encode() + b"\r\n")
+
+        def answer(self, words):
+            self.tells_positions |= words == [b"HARBOR.POSITIONS", b"ON"]
+            if words[0] == b"SET" and self.tells_positions:
+                return f"|1\r\n+position\r\n:{next(positions)}\r\n+OK"
+            if words[0] == b"HARBOR.RELAYED":
+                known = ":100\r\n:40" if self.server.server_address[1] == relay else "$-1\r\n$-1"
+                return f"*4\r\n:0\r\n{known}\r\n+127.0.0.1:{relay}"
+            known = {b"HARBOR.POSITIONS": "+OK", b"HARBOR.POSITION": "*2\r\n:0\r\n:0",
+                     b"HARBOR.WATERMARK": "*3\r\n:0\r\n:0\r\n$-1"}
+            return known.get(words[0], "-ERR unknown command")
+
+    with contextlib.ExitStack() as stack:
+        servers = [stack.enter_context(socketserver.ThreadingTCPServer(("127.0.0.1", 0), Server))
+                   for _ in range(2)]
+        owner, relay = (server.server_address[1] for server in servers)
+        for server in servers:
+            threading.Thread(target=server.serve_forever).start()
+            stack.callback(server.shutdown)
+        run = harbor_json("bench", "--server", f"127.0.0.1:{owner}", "--rate", 100, "--seconds", 2,
+                          "--drain-seconds", 3, "--series")
+    assert (run["acknowledged"], run["covered"]) == (200, 0)
+    assert 0 < run["series"]["worst_any_lag_ms"][-1] < run["series"]["worst_lag_ms"][-1]

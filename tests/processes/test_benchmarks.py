@@ -46,6 +46,14 @@ def test_targets_gives_the_lag_and_names_stages(tmp_path, ports):
     assert re.search(r"disk_sync \d+ on (primary|dr)-\d", row["stages"])
 
 
+def test_stall_lag_gives_the_three_figures(tmp_path, ports):
+    output = finish(python("bench/stall_lag.py", "healthy", "--scale", 0.01, *PROGRAMS, "--dir",
+                           tmp_path, "--base-port", ports.base))
+    medians = {name: int(ms) for name, ms in re.findall(r"^healthy: (\w+) p50, p99 +(\d+)", output,
+                                                        re.M)}
+    assert 0 < medians["exposure"] < medians["any"] <= medians["owner"]
+
+
 def test_queues_checks_its_replies_and_gives_a_rate(tmp_path, ports):
     output = finish(python("bench/queues.py", "--loads", "priorities", "--keys", 2, "--sizes", 10,
                            "--seconds", 1, "--in-flight", 20, *PROGRAMS[:2], "--dir", tmp_path,
@@ -91,6 +99,8 @@ def test_hosts_play_one_schedule_and_the_report_merges_it(fleet, tmp_path):
     table = finish(python("-m", "testkit.fleet.report", tmp_path / "out", *PROGRAMS[2:]))
     assert "| Scheduled faults that took place | 2 of 2 |" in table
     assert "| Records that passed | 2 of 2 |" in table
+    assert re.search(r"Worst log, \*exposure\*: p99 ms\*\* \| \*\*\d", table)
+    assert "| Hosts: the median; 90%; the highest |" in table
 
 
 def test_servers_stop_early_if_a_host_is_missing_or_no_load_flows(fleet, tmp_path):

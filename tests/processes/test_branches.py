@@ -114,7 +114,8 @@ def test_no_reader_of_a_dropped_branchs_log_goes_on_in_the_next_branchs(init_sit
     site = init_site("east", "--role", "primary", "--nodes", 3, "--logs", 1).start_all()
     site.client().call("SET", "pay", "shared")
     addresses = create(site.run, "drill")
-    ClusterClient(addresses).call("SET", "pay", "dropped")
+    # More than the heartbeats that the parent writes before the next branch begins at its end.
+    ClusterClient(addresses).pipeline([("SET", "pay", "dropped")] * 200)
     _, last = ClusterClient(addresses).call("HARBOR.POSITION", "pay")
     site.run("branch", "drop", "drill")
     assert create(site.run, "drill") == addresses
@@ -133,7 +134,7 @@ def test_the_example_runs_unchanged_on_a_branch(init_site, tmp_path):
     password.write_text("secret\n")
     authorities.write_text("".join((site.tls_dir / "ca.crt").read_text() for site in (dr, east)))
     for site in (dr, east):
-        site.run("user", "add", "pay", "--confirm", "--access", "read-write",
+        site.run("user", "add", "--file", "pay", "--confirm", "--access", "read-write",
                  "--password-file", password)
         site.start_all()
 

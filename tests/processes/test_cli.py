@@ -76,7 +76,8 @@ def test_a_port_in_use_is_named(init_site, ports, tmp_path):
 def test_a_node_needs_tls_and_users_beyond_loopback(init_site, tmp_path):
     site = init_site("east", "--role", "primary", "--listen", "0.0.0.0")
     assert "beyond loopback" in site.run("node", "east-0", expect=2).stderr
-    site.run("user", "add", "ann", "--access", "admin", "--password-file", tmp_path / "password")
+    site.run("user", "add", "--file", "ann", "--access", "admin",
+             "--password-file", tmp_path / "password")
     assert "beyond loopback" in site.run("node", "east-0", expect=2).stderr
 
 
@@ -116,7 +117,8 @@ def test_additions_keep_the_operators_comments(init_site, tmp_path):
     before = site.config.read_text() + "# Ask the night shift first."
     site.config.write_text(before)
     site.run("nodes", "add", "--nodes", 2, "--base-port", site.ports.base)
-    site.run("user", "add", "ann", "--access", "read-only", "--password-file", tmp_path / "pw")
+    site.run("user", "add", "--file", "ann", "--access", "read-only",
+             "--password-file", tmp_path / "pw")
     assert site.config.read_text().startswith(before)
     assert len(site.processes("node")) == 7
     assert (site.tls_dir / "members/east-6.key").exists()
@@ -130,15 +132,16 @@ def test_changing_a_user_keeps_the_other_lines(init_site, tmp_path, line_end):
         return [line for line in site.config.read_text().splitlines() if line]
 
     for name in ("ann", "bob"):
-        site.run("user", "add", name, "--access", "admin", "--password-file", tmp_path / "pw")
+        site.run("user", "add", "--file", name, "--access", "admin",
+                 "--password-file", tmp_path / "pw")
         site.config.write_text(f"{site.config.read_text()}# {name} ends.", newline=line_end)
     before = lines()
-    site.run("user", "set", "bob", "--access", "read-only")
+    site.run("user", "set", "--file", "bob", "--access", "read-only")
     assert lines() == [*before[:-3], 'access = "read-only"', *before[-2:]]
-    site.run("user", "remove", "bob")
+    site.run("user", "remove", "--file", "bob")
     assert lines() == [*before[:-5], "# bob ends."]
-    assert "no user named" in site.run("user", "remove", "bob", expect=1).stderr
-    assert "last user" in site.run("user", "remove", "ann", expect=1).stderr
+    assert "no user named" in site.run("user", "remove", "--file", "bob", expect=1).stderr
+    assert "last user" in site.run("user", "remove", "--file", "ann", expect=1).stderr
 
 
 def test_only_a_certificate_of_another_cluster_can_be_trusted(init_site):

@@ -69,7 +69,7 @@ def module_port(start_module_pair):
     for name, access in USERS.items():
         secret = pair.dir / f"{name}.password"
         secret.write_text(f"password of {name}\n")
-        pair.run("primary", "user", "add", name, "--access", access, "--local",
+        pair.run("primary", "user", "add", "--file", name, "--access", access, "--local",
                  "--password-file", secret)
     config = pair.config("primary")
     config.write_text(config.read_text().replace("clients = false", "clients = true"))

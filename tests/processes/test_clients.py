@@ -178,7 +178,7 @@ def test_go_redis_logs_in_and_rides_through_the_end_of_an_owner(start_pair, tmp_
                                             "GOCACHE": str(tmp_path / "cache")})
     pair = start_pair(primary=5, dr=14, link_rtt_ms=2)
     password_file = tmp_path / "password"
-    pair.run("primary", "user", "add", "default", "--access", "read-write", "--local",
+    pair.run("primary", "user", "add", "--file", "default", "--access", "read-write", "--local",
              "--password-file", password_file)
     wait_until(lambda: all("NOAUTH" in redis_cli(node["client"], "PING")
                            for node in pair.processes("primary", "node")), "logins to be required")

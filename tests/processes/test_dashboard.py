@@ -99,7 +99,7 @@ def test_needs_a_password_over_tls_once_the_cluster_has_users(browser, start_pai
     config = pair.config("dr")
     config.write_text(config.read_text().replace("clients = false", "clients = true"))
     (pair.dir / "password").write_text("open-sesame\n")
-    pair.run("dr", "user", "add", "viewer", "--access", "read-only",
+    pair.run("dr", "user", "add", "--file", "viewer", "--access", "read-only",
              "--password-file", pair.dir / "password")
     pair.stop("dr-0")
     pair.start("dr-0")

@@ -36,7 +36,8 @@ def test_the_example_runs_unchanged_through_a_disaster(init_site, tmp_path):
     authorities.write_text("".join((site.tls_dir / "ca.crt").read_text() for site in (dr, east)))
     for site in (dr, east):
         for user in (["pay", "--confirm"], ["look", "--local"]):
-            site.run("user", "add", *user, "--access", "read-write", "--password-file", password)
+            site.run("user", "add", "--file", *user, "--access", "read-write",
+                     "--password-file", password)
         site.start_all()
     servers = ",".join(site.processes("node")[0]["client"] for site in (dr, east))
 

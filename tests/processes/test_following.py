@@ -26,7 +26,7 @@ class Sites:
         authorities.write_text("".join((site.tls_dir / "ca.crt").read_text() for site in both))
         for site in both:
             for user in (["default", *flags], ["look", "--local"]):
-                site.run("user", "add", *user, "--access", "read-write",
+                site.run("user", "add", "--file", *user, "--access", "read-write",
                          "--password-file", self.password)
             site.start_all()
         self.tls = ssl.create_default_context(cafile=authorities)
@@ -96,10 +96,10 @@ def test_only_a_new_read_write_user_follows_by_default(init_site, tmp_path):
     for name, *flags in (["app", "read-write"], ["stays", "read-write", "--local"],
                          ["reader", "read-only"], ["root", "admin"],
                          ["made", "read-only"], ["unmade", "read-write"]):
-        site.run("user", "add", name, "--password-file", password, "--access", *flags)
-    site.run("user", "set", "made", "--follow")
-    site.run("user", "set", "unmade", "--local")
-    site.run("user", "set", "reader", "--access", "read-write")
+        site.run("user", "add", "--file", name, "--password-file", password, "--access", *flags)
+    site.run("user", "set", "--file", "made", "--follow")
+    site.run("user", "set", "--file", "unmade", "--local")
+    site.run("user", "set", "--file", "reader", "--access", "read-write")
     users = tomllib.loads(site.config.read_text())["users"]
     assert {user["name"] for user in users if user.get("follow")} == {"app", "made"}
 

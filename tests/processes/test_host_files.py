@@ -16,7 +16,8 @@ def site(init_site):
 
 
 def add_user(site, name):
-    site.run("user", "add", name, "--access", "read-only", "--password-file", site.dir / name)
+    site.run("user", "add", "--file", name, "--access", "read-only",
+             "--password-file", site.dir / name)
 
 
 def test_verbs_that_edit_the_file_at_once_all_take_effect(site):
@@ -25,7 +26,7 @@ def test_verbs_that_edit_the_file_at_once_all_take_effect(site):
         add_user(site, name)
     with ThreadPoolExecutor(16) as pool:
         edits = [pool.submit(add_user, site, name) for name in coming]
-        edits += [pool.submit(site.run, "user", "remove", name) for name in leaving]
+        edits += [pool.submit(site.run, "user", "remove", "--file", name) for name in leaving]
         edits += [pool.submit(site.run, "nodes", "add", "--nodes", 1) for _ in range(2)]
     for edit in edits:
         edit.result()
@@ -49,7 +50,7 @@ def test_an_edit_through_a_link_changes_its_target(site):
     add_user(site, "app")
     link = site.dir / "link.toml"
     link.symlink_to(site.config.name)
-    harbor("user", "remove", "-c", link, "app")
+    harbor("user", "remove", "--file", "-c", link, "app")
     assert link.is_symlink()
     assert '"app"' not in site.config.read_text()
 

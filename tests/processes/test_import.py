@@ -282,7 +282,8 @@ def test_tls_and_passwords_on_both_sides(target, servers, tmp_path):
     context.load_cert_chain(tls / "admin.crt", tls / "admin.key")
     ClusterClient([source], tls=context, auth=["other"]).call("SET", "k", "v")
     (password := tmp_path / "password").write_text("secret\n")
-    target.site.run("user", "add", "app", "--access", "read-only", "--password-file", password)
+    target.site.run("user", "add", "--file", "app", "--access", "read-only",
+                    "--password-file", password)
     no_auth = servers.start("redis", "--rename-command", "AUTH", "")
     assert "secret" not in target.run(no_auth, "--password-file", password, expect=1)
     options = ["--password-file", password, "--tls-cert", tls / "admin.crt",

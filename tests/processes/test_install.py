@@ -63,9 +63,10 @@ def test_machines_run_from_their_exported_files(init_site, tmp_path):
     primary = init_site("primary", "--role", "primary", "--secure", "--peer", dr.config,
                         "--hosts", *hosts)
     password_file = tmp_path / "password"
-    primary.run("user", "add", "app", "--access", "read-write", "--local",
+    primary.run("user", "add", "--file", "app", "--access", "read-write", "--local",
                 "--password-file", password_file)
-    dr.run("user", "add", "app", "--access", "read-only", "--password-file", password_file)
+    dr.run("user", "add", "--file", "app", "--access", "read-only",
+           "--password-file", password_file)
 
     for site in (dr, primary):
         for process in site.processes():
@@ -92,5 +93,5 @@ def test_the_demo_passes_and_cleans_up(tmp_path, ports):
     demo = [sys.executable, ROOT / "tools/demo.py", HARBOR, "--rate=2000", "--seconds=3",
             f"--base-port={ports.base}"]
     output = subprocess.check_output(demo, text=True, env=os.environ | {"TMPDIR": str(tmp_path)})
-    assert "PASS" in output and "Promoting" in output
+    assert "PASS" in output and "took over by itself" in output
     assert not list(tmp_path.iterdir())

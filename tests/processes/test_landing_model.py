@@ -23,6 +23,7 @@ def test_grants_hold(defines):
         f"{HANDOFFS} ANY_EPOCH",
         f"{HANDOFFS} NO_ORDER",
         f"{HANDOFFS} RELEASE_SHOWN",
+        f"{HANDOFFS} CLAIM_LATE",
         f"{GAPS} STALE_GRANT",
         f"{GAPS} ONE_STREAM",
     ],
@@ -30,6 +31,35 @@ def test_grants_hold(defines):
 def test_weakened_grants_fail(defines):
     found = check(defines)
     assert "nothing_lost fails" in found or "no_stale_read fails" in found
+
+
+@pytest.mark.parametrize("model", ["new_term", "inherited_grant"])
+def test_a_change_of_term_holds(model):
+    assert "no property fails" in check(f"--model={model}")
+
+
+@pytest.mark.parametrize(
+    "defines",
+    [
+        "new_term NO_CLOSE",
+        "new_term RECORD_FIRST",
+        "new_term ENTRY_FIRST",
+        "new_term OFFER_EARLY",
+        "new_term KEEP_GRANT",
+        "inherited_grant AFTER_LOSS",
+        "inherited_grant ANY_HOLDER",
+        "inherited_grant ANY_RECEIPT",
+        "inherited_grant OWN_BATCH",
+        "inherited_grant BASE_IS_END",
+        "inherited_grant SINK_KEEPS",
+        "inherited_grant STORE_FIRST",
+        "inherited_grant KNOWN_TERMS",
+        "inherited_grant DROP_GRANT",
+    ],
+)
+def test_a_weakened_change_of_term_fails(defines):
+    found = check(f"--model={defines}")
+    assert "nothing_lost fails" in found or "no_fork fails" in found
 
 
 def test_a_streams_trim_holds():

@@ -8,8 +8,11 @@ BROKEN_BY = {
     ("arrears", "shows_all_confirmed"):
         "NO_ARREARS FORGETS UNSTORED NO_DOUBT TIMER NARROW SILENCE_ENDS",
     ("arrears", "is_read_without_it"): "NO_EXCUSE",
-    ("arrears", "told_needs_force"): "TOLD_IN_MEMORY TOLD_IN_LOG",
+    ("arrears", "told_needs_force"): "TOLD_IN_MEMORY TOLD_IN_LOG PROBE_UNTOLD",
+    ("arrears", "shows_all_told"): "TOLD_EXCUSED",
     ("arrears", "others_need_none"): "ALL_POSSIBLE",
+    ("cold_start", "one_writer"): "NO_CHECK KEEPS_STRAY ANY_WITNESS TELL_UNDER_PACT IGNORES_GRANT "
+                                  "HEIR_ALONE NO_CALL_OFF END_IN_DOUBT",
     ("loss_gate", "no_false_loss"): "NO_GATE ALL_HIDDEN",
     ("lost_stream", "never_reopens"): "VOID_IN_MEMORY",
     ("lost_stream", "all_closed"): "NO_VOID",

@@ -14,6 +14,7 @@ EXTRA = "K=1 M=1 S=1 RECOVERERS=1"
 EXTRA_WIPED = "K=1 M=1 S=1 APPENDS=1 WIPES_ONLY LOSSES=3"
 TRAILERS = "K=2 M=1 TRAILERS"
 SHORT_CODE = "K=2 M=1 SHORT_CODE"
+MANY_LATE = f"{SHORT_CODE} S=2 APPENDS=1 RECOVERERS=1"
 WIDE = "K=1 M=1 W=1 S=1 RECOVERERS=1"
 READS_ONLY = "K=1 M=1 READS_ONLY"
 
@@ -26,7 +27,7 @@ def check(defines):
 @pytest.mark.parametrize(
     "defines",
     [SMALL, "K=1 M=2", SPARE, ALL_WIPED, EXTRA, EXTRA_WIPED, TRAILERS, SHORT_CODE, WIDE,
-     READS_ONLY, f"{TRAILERS} READS_ONLY"],
+     MANY_LATE, READS_ONLY, f"{TRAILERS} READS_ONLY"],
 )
 def test_takeover_rule_holds(defines):
     assert "no property fails" in check(defines)
@@ -54,6 +55,7 @@ def test_takeover_rule_holds(defines):
         (f"{EXTRA} FEW_LACKING", "nothing_dropped"),
         (f"{EXTRA} SEAL_BY_GUESS", "still_decodes"),
         (f"{EXTRA_WIPED} ONE_WITNESS", "nothing_dropped"),
+        (f"{MANY_LATE} FEW_LACKING", "nothing_dropped"),
         (f"{WIDE} NARROW_COMMIT", "nothing_dropped"),
         (f"{WIDE} NARROW_READ", "no_stale_read"),
         (f"{EXTRA} ONE_MORE_OFF", "not_stuck"),

@@ -16,6 +16,7 @@ def watched(start_module_pair):
     pair = start_module_pair(primary=4, dr=14, link_rtt_ms=2)
     pair.client("primary").pipeline([("SET", f"key:{i}", "x" * 100) for i in range(200)])
     wait_until(lambda: pair.status("primary")["current"] and pair.status("dr")["current"])
+    wait_until(lambda: "harbor_relayed_lag_seconds" in metric_names(pair), "a relay's answer")
     return pair
 
 

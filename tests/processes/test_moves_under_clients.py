@@ -157,7 +157,6 @@ def test_a_scan_misses_nothing_though_a_node_of_another_name_replaces_its_last(s
         site, evicts=True, edit=lambda text: text.replace("east-3", "east-9")) == keys
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record has former addresses")
 def test_a_scan_misses_nothing_though_its_last_address_goes_to_another_running_node(site):
     keys = fill(site)
     ports = [f"client_port = {address.split(':')[1]}" for address in nodes(site).values()][-2:]

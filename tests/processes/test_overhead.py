@@ -1,6 +1,7 @@
 import collections
 import os
 import re
+import time
 from pathlib import Path
 
 from harness import wait_until
@@ -8,6 +9,7 @@ from harness import wait_until
 DATA_BYTES = int(float(os.environ.get("HARBOR_OVERHEAD_BYTES", "2e9")))
 VALUE_BYTES = 50_000
 BATCH = 200
+MOST_CHECKPOINTS = 12
 
 
 def checkpoint_and_trim(pair):
@@ -18,6 +20,20 @@ def checkpoint_and_trim(pair):
                            for log, end in zip(pair.status("dr")["logs"], ends)), "the trim")
     # This waits for the deletions, which follow a trim in the background.
     pair.run("dr", "checkpoint")
+
+
+def ratio_at_rest(pair):
+    """Of DR's bytes outside history to the data. A compaction that ends after a checkpoint leaves
+    its inputs until the next, so it takes more checkpoints while the ratio is too high."""
+    def ratio():
+        return (pair.disk_bytes("dr") - pair.status("dr")["history"]["disk_bytes"]) / DATA_BYTES
+
+    for _ in range(MOST_CHECKPOINTS):
+        if (found := ratio()) <= 1.5:
+            break
+        time.sleep(5)
+        checkpoint_and_trim(pair)
+    return found
 
 
 def test_dr_holds_incompressible_data_once_at_no_more_than_one_and_a_half_times(start_pair):
@@ -34,13 +50,12 @@ def test_dr_holds_incompressible_data_once_at_no_more_than_one_and_a_half_times(
         samples.update([values.popitem()])
     pair.wait_mirrored()
     checkpoint_and_trim(pair)
-    history_bytes = pair.status("dr")["history"]["disk_bytes"]
-    assert 1.4 <= (pair.disk_bytes("dr") - history_bytes) / DATA_BYTES <= 1.5
+    assert 1.4 <= ratio_at_rest(pair) <= 1.5
     pair.run("dr", "history", "set", "--keep", "0")
     wait_until(lambda: pair.status("dr")["history"]["disk_bytes"] == 0, "the history to go")
     pair.run("dr", "checkpoint")
 
-    ratio = pair.disk_bytes("dr") / DATA_BYTES
+    ratio = ratio_at_rest(pair)
     print(f"DR holds {ratio:.3f} times the data")
     assert 1.4 <= ratio <= 1.5
     pair.assert_holds("dr", samples)

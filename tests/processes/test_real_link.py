@@ -75,6 +75,12 @@ def test_a_pair_is_founded_and_ships_at_700_ms_each_way(tmp_path):
 
 
 @in_namespaces
+def test_a_pair_is_founded_and_ships_at_a_round_trip_of_over_two_seconds(tmp_path):
+    with running_pair(tmp_path, round_trip_ms=2200) as wan:
+        write_and_await_dr(wan)
+
+
+@in_namespaces
 def test_a_node_that_the_primary_cannot_reach_is_gone_around_and_named(tmp_path):
     with running_pair(tmp_path) as wan:
         node = wan.dr.status()["logs"][0]["owner"]

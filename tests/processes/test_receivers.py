@@ -146,9 +146,10 @@ def test_a_drill_does_not_begin_the_logs_that_a_backup_still_lacks(init_site, tm
     east.run(*run)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="the backup has the right that its last run saw")
-def test_a_drill_is_refused_though_no_agent_has_run_since_its_right_was_taken(sites, tmp_path):
+@pytest.mark.parametrize("primary", ["answers", pytest.param("is silent", marks=pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="no peer is told of its right"))])
+def test_a_drill_is_refused_though_no_agent_has_run_since_its_right_was_taken(
+        sites, tmp_path, primary):
     east, audit = sites
     run = ("backup", "run", "--to", tmp_path / "backup")
     east.run("peer", "add", "audit")
@@ -161,6 +162,8 @@ def test_a_drill_is_refused_though_no_agent_has_run_since_its_right_was_taken(si
     east.wait_serving()
     assert promote_and_meet(east, audit) == "primary"
     audit.client().call("SET", "pay:1", "drill")
+    for node in east.processes("node") if primary == "is silent" else []:
+        east.kill(node["name"])
     if audit.run(*run, expect=None).returncode == 0:
         pytest.fail("the drill has entered the backup")
 

@@ -106,7 +106,7 @@ def test_with_json_the_undo_time_is_told_before_the_first_write(pair):
 def test_a_secure_site_restores_from_its_own_history_with_no_password(init_site, tmp_path):
     site = init_site("east", "--role", "primary", "--nodes", 3, "--code", "3x", "--secure")
     (tmp_path / "password").write_text("secret\n")
-    site.run("user", "add", "app", "--access", "read-write",
+    site.run("user", "add", "--file", "app", "--access", "read-write",
              "--password-file", tmp_path / "password")
     site.start_all().run("history", "set", "--keep", "1h")
     tls = ssl.create_default_context(cafile=site.tls_dir / "ca.crt")

@@ -1,6 +1,7 @@
 """Users come, change and go while the nodes run."""
 
 import base64
+import contextlib
 import ssl
 import urllib.error
 import urllib.request
@@ -102,3 +103,84 @@ def test_a_password_file_may_be_saved_on_windows(site, saved):
     with connect(site, ("app", "secret")):
         site.run("bench", "--rate", 10, "--seconds", 1, "--lag", "none", "--user", "app",
                  "--password-file", site.dir / "password")
+
+
+def admits(pair, cluster, login):
+    answers = []
+    for node in pair.processes(cluster, "node"):
+        with contextlib.suppress(ConnectionError), Connection(node["client"]) as connection:
+            connection.send(("AUTH", *login))
+            answers.append(connection.read() == "OK")
+            continue
+        answers.append(None)
+    return set(answers)
+
+
+def advice_on_users(pair, cluster):
+    advice = pair.status(cluster)["advice"]
+    return " ".join(one["problem"] for one in advice if one["topic"] == "users")
+
+
+def change(pair, cluster, verb, name, password, *more):
+    (pair.dir / "password").write_text(password)
+    return pair.run(cluster, "user", verb, name, "--password-file", pair.dir / "password", *more)
+
+
+def test_one_command_changes_both_sites_and_outlasts_a_disaster_and_a_lost_etcd(start_pair):
+    pair = start_pair(dr=14, logs=2, link_rtt_ms=2)
+    for cluster in ("primary", "dr"):
+        change(pair, cluster, "add", "leaked", "old", "--access", "admin", "--file")
+    said = change(pair, "primary", "add", "app", "first", "--access", "read-write")
+    assert (said.stdout, said.stderr) == ("Added the user app at primary and dr.\n", "")
+    change(pair, "dr", "add", "app", "first", "--access", "read-write")
+    assert change(pair, "primary", "set", "app", "second").stderr == ""
+    assert pair.run("primary", "user", "remove", "leaked").stderr == ""
+    assert "last user" in pair.run("primary", "user", "remove", "app", expect=1).stderr
+
+    pair.kill(*pair.names("primary", None), *pair.names("dr", None))
+    pair.wipe(*pair.names("dr", "etcd"))
+    assert "--file" in pair.run("dr", "user", "remove", "app", expect=1).stderr
+    pair.start(*pair.names("dr"))
+
+    def metrics_status(login):
+        basic = "Basic " + base64.b64encode(login.encode()).decode()
+        request = urllib.request.Request(f"http://{pair.process('dr-0')['http']}/metrics",
+                                         headers={"Authorization": basic})
+        try:
+            with urllib.request.urlopen(request) as reply:
+                return reply.status
+        except urllib.error.HTTPError as error:
+            return error.code
+        except urllib.error.URLError:
+            return None
+
+    assert wait_until(lambda: metrics_status("leaked:old"), "the HTTP port") == 401
+    assert metrics_status("app:second") != 401
+    pair.start(*pair.names("dr", "etcd"))
+    wait_until(lambda: pair.run("dr", "recover", expect=None).returncode == 0, "the recovery")
+    pair.run("dr", "promote", "--yes", "--force")
+    wait_until(lambda: admits(pair, "dr", ("app", "second")) == {True}, "the last password")
+    assert admits(pair, "dr", ("app", "first")) == admits(pair, "dr", ("leaked", "old")) == {False}
+
+
+def test_differences_between_the_sites_are_reported_until_they_are_mended(start_pair):
+    pair = start_pair(dr=14, logs=1, link_rtt_ms=2)
+    for cluster in ("primary", "dr"):
+        change(pair, cluster, "add", "both", cluster, "--access", "admin", "--file")
+    change(pair, "primary", "add", "app", "first", "--access", "read-write", "--file")
+    for cluster in ("primary", "dr"):
+        wait_until(lambda: "dr lacks these users of the primary's file: app"
+                   in advice_on_users(pair, cluster), "the warning")
+        wait_until(lambda: "separately: both" in advice_on_users(pair, cluster), "the note")
+    assert admits(pair, "dr", ("both", "dr")) == {True}
+    assert "dr lacks" in pair.run("primary", "switchover", "--to", "dr").stderr
+    pair.run("dr", "switchover", "--to", "primary")
+
+    pair.link("--cut")
+    assert "dr has not confirmed" in pair.run("primary", "user", "set", "app").stderr
+    wait_until(lambda: "dr has not confirmed" in advice_on_users(pair, "primary"), "the warning")
+    pair.link("--heal")
+    pair.run("primary", "user", "set", "both")
+    wait_until(lambda: advice_on_users(pair, "primary") == "", "no difference")
+    for login in (("app", "first"), ("both", "primary")):
+        wait_until(lambda: admits(pair, "dr", login) == {True}, "the primary's users")

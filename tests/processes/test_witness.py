@@ -101,8 +101,7 @@ def test_following_clients_leave_a_fenced_primary_that_they_can_still_reach(star
     pair = start_pair(dr=14, witness=True)
     pair.client("primary").pipeline([("SET", *account) for account in OPENING.items()])
     password = pair.add_confirming_user()
-    for cluster in ("primary", "dr"):
-        pair.run(cluster, "user", "set", "default", "--no-confirm")
+    pair.run("primary", "user", "set", "default", "--no-confirm")
     addresses = ",".join(node["client"] for node in pair.processes(kind="node"))
     login = {"REDIS_PASSWORD": password.read_text().strip(), "FOLLOWS": "1"}
     with contextlib.ExitStack() as stack:

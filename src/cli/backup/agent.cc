@@ -23,12 +23,16 @@ class Agent {
   Agent(Site& site, ObjectStore& store, uint64_t hold, const BackupOptions& options,
         Transfer& progress)
       : site_(site),
-        logs_(RangeAmong(options.logs, site.settings().logs)),
-        has_all_logs_(logs_.size() == site.settings().logs),
-        every_(options.every.value_or(std::max<Duration>(10s, 10s * site.settings().logs / 128))),
+        logs_(RangeAmong(options.logs, site.view().log_count())),
+        has_all_logs_(logs_.size() == site.view().log_count()),
+        every_(
+            options.every.value_or(std::max<Duration>(10s, 10s * site.view().log_count() / 128))),
         new_base_after_(options.new_base_after),
         progress_(progress),
-        writer_(store, {site.name(), site.settings().founder(), site.settings().logs}, logs_),
+        writer_(store,
+                {site.name(), site.settings().founder(), site.view().log_count(),
+                 site.view().log_map().IfSplit()},
+                logs_),
         drills_(site, writer_, options.is_no_drill),
         copier_(site, writer_, drills_, hold, options.bytes_per_second, progress) {}
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cli/backup/promotions.h"
+#include "cli/operate/peers.h"
 #include "core/runtime/promise.h"
 #include "log/format/step_back.h"
 #include "node/requests/promotion_requests.h"
@@ -13,6 +14,17 @@ namespace {
 Task<> AskPrimary(Site& site, LogId log, LivePrimary& primary) {
   auto answer = co_await Try(site.CallOwner(NameLivePrimary{log}));
   if (answer.ok()) primary = std::move(*answer);
+}
+
+// Whether the primary that the site last followed still leads, and says that the site only
+// receives.
+Task<> AskFormerPrimary(Site& site, LogId log, bool& is_ignored) {
+  const LogDescription own = co_await site.CallOwner(DescribeLog{log});
+  const Location found =
+      co_await LocateAt(site.network(), {own.origin.name, own.origin.addresses}, log);
+  const IsLeading any_reign{log, {own.settings.founder()}, {own.settings.id}};
+  const LivePrimary primary = co_await site.network().Call(found.Owner(), any_reign);
+  is_ignored = primary.ignores_asker.value_or(false);
 }
 
 }  // namespace
@@ -45,7 +57,15 @@ Task<> DrillGuard::RequireNoDrill(Term term) {
   co_await site_.Refresh();
   const std::string leader = IsFromItsWriter(term) ? site_.name() : site_.settings().leader;
   const auto right = writer_.rights().find(ClusterSum(leader));
-  if (is_no_drill_ || (right != writer_.rights().end() && right->second.may_lead)) co_return;
+  if (is_no_drill_) co_return;
+  if (right != writer_.rights().end() && right->second.may_lead) {
+    // It may have lost that right since. After a disaster, nobody answers.
+    bool is_ignored = false;
+    std::ignore = co_await Try(FirstOf(AskFormerPrimary(site_, writer_.round().logs[0], is_ignored),
+                                       Pause(IsLeading::kPatience)));
+    if (!is_ignored) co_return;
+    co_await writer_.NoteRight(site_.name(), false);
+  }
   Fail(Fault::kRefused,
        "{} has been promoted, and the backup does not show that it may lead. If this is a drill, "
        "give another URL. Otherwise add --no-drill",

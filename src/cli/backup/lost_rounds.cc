@@ -8,7 +8,7 @@ namespace harbor {
 
 Task<std::optional<std::string>> FindLostRounds(Site& site, ObjectStore& store, LogRange logs) {
   co_await site.Refresh();
-  RangeAmong(logs, site.settings().logs);
+  RangeAmong(logs, site.view().log_count());
   const std::vector<uint64_t> names = co_await PossibleHoldsOf(store);
   const auto log_at = [logs](size_t i) { return static_cast<LogId>(logs.first + i); };
   const auto ask = [&](size_t i) { return site.CallOwner(ReadHolds{log_at(i), names}); };
@@ -39,6 +39,33 @@ Task<std::optional<std::string>> FindLostRounds(Site& site, ObjectStore& store, 
   if (has_any) co_return std::nullopt;
   co_return fmt::format("{} has no record of a backup at this URL, so it cannot vouch for its end",
                         site.name());
+}
+
+Task<std::optional<std::string>> FindDeletedRound(ObjectStore& store,
+                                                  const BackupContents& contents) {
+  std::map<LogRange, uint64_t> newest;
+  for (const RoundId& round : contents.rounds) {
+    newest[round.logs] = round.stamp;
+  }
+  const auto is_overtaken = [&newest](const RoundId& round, uint32_t log) {
+    return std::ranges::any_of(newest, [&](const auto& one) {
+      return one.first.Has(LogId{log}) && one.second >= round.stamp;
+    });
+  };
+  PrunedRounds pruned(contents.horizons);
+  for (const std::string& name : co_await store.ListDeleted(kIndexFolder)) {
+    const std::optional<RoundId> round = RoundOf(name);
+    if (!round || !name.ends_with(".seal") || pruned.Has(*round)) continue;
+    for (uint32_t log = round->logs.first; log <= round->logs.last; ++log) {
+      if (is_overtaken(*round, log)) continue;
+      co_return fmt::format(
+          "its newest round was deleted, with {}. Put back the bucket's earlier versions of that "
+          "round's objects, or run the agent again, or restore to a time that `harbor backup list` "
+          "shows",
+          name);
+    }
+  }
+  co_return std::nullopt;
 }
 
 }  // namespace harbor

@@ -180,11 +180,13 @@ struct BackupSource {
   std::string name;  // Of the cluster that was read. Any of the same history may go on.
   ClusterId founder{};
   uint32_t logs = 0;
+  Added<LogMap> split_logs;  // Set if a log has a child. A restore needs a cluster with this map.
 
+  LogMap log_map() const { return split_logs.value_or(LogMap{logs}); }
   bool IsSameHistory(const BackupSource& other) const {
-    return founder == other.founder && logs == other.logs;
+    return founder == other.founder && log_map() == other.log_map();
   }
-  HARBOR_FIELDS(name, founder, logs);
+  HARBOR_FIELDS(name, founder, logs, split_logs);
 };
 
 // Each log's, by the rounds that began them.

@@ -1,5 +1,6 @@
 #include "cli/backup/restore.h"
 
+#include "cli/backup/lost_rounds.h"
 #include "cli/backup/player.h"
 #include "cli/backup/until_failure.h"
 #include "cli/objects/sha256.h"
@@ -43,11 +44,14 @@ class Restorer {
     if (options_.time.age) wish.date_ms = WallNow() - *options_.time.age / 1ms;
     contents_ = co_await ReadExistingContents(store_);
     co_await site_.RefreshToChange();
-    if (const uint32_t logs = contents_.source.value().logs; logs != site_.settings().logs) {
+    if (const uint32_t logs = contents_.source.value().logs; logs != site_.view().log_count()) {
       Fail(Fault::kRefused, "the backup has {0} logs, and {1} has {2}; make it with --logs {0}",
-           logs, site_.name(), site_.settings().logs);
+           logs, site_.name(), site_.view().log_count());
     }
-    const LogRange logs = RangeAmong(options_.logs, site_.settings().logs);
+    if (contents_.source->log_map() != site_.view().log_map()) {
+      Fail(Fault::kRefused, "the logs of {} have other slots than the backup's", site_.name());
+    }
+    const LogRange logs = RangeAmong(options_.logs, site_.view().log_count());
     const RestorePoint point = co_await Begin(wish);
     RequireSameWish(point);
     if (const Settings settings = site_.settings(); !settings.TakesWrites()) {
@@ -77,6 +81,10 @@ class Restorer {
     }
     if (begun == nullptr) RequireNew(before);
     RoleChange change(site_);
+    if (!options_.time.date_ms && !options_.time.age) {
+      const std::optional<std::string> deleted = co_await FindDeletedRound(store_, contents_);
+      if (deleted) Fail(Fault::kCorrupt, "the backup is damaged: {}", *deleted);
+    }
     FoundPoint found = co_await FindRestorePoint(store_, contents_, wish, progress_);
     if (const auto doubt = found.Doubt(); doubt && !options_.unfiltered) {
       throw Error(Fault::kRefused, *doubt);

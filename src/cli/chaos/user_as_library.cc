@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "cli/chaos/user.h"
-#include "core/base/slots.h"
+#include "core/base/log_map.h"
 
 namespace harbor::load {
 namespace {
@@ -67,7 +67,7 @@ void User::Scan(const std::stop_token& stop) {
     Bytes cursor = "0";
     while (!stop.stop_requested()) {
       std::this_thread::sleep_for(kPagePause);
-      const Answer page = Ask(site, Raw(LogOfSlot(SlotOf(cursor), site.logs())),
+      const Answer page = Ask(site, Raw(LogMap{site.logs()}.LogOf(SlotOf(cursor))),
                               {{"HARBOR.SCAN", cursor, "MATCH", "*register", "COUNT", "2000"}});
       if (!page.done()) continue;
       for (const Reply& key : page.last().At(1).items) {

@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "cli/load/commit_watcher.h"
 #include "cli/load/prober.h"
 
 namespace harbor::load {
@@ -19,6 +20,7 @@ struct BenchOptions {
   std::optional<Record> reads;  // Read this run's writes, and write nothing.
   double rate = 0;              // Over all clients. 0 is unpaced.
   double skew = 1;              // Log 0's rate over that of each other log.
+  double read_percent = 0;      // Reads beside the writes, for each hundred of them.
   Duration length = 10s;
   uint64_t requests = UINT64_MAX;  // Over all clients. The load ends early once they are offered.
   Duration drain = 10s;            // How long to wait afterwards for replies and watermarks.
@@ -31,6 +33,7 @@ struct BenchOptions {
   Share share;
   std::optional<Duration> start_at;  // Since the Unix epoch.
   ProbeOptions probe;
+  std::optional<Standby> standby;  // Where to measure exposure.
 };
 
 // How a caller follows and ends a long operation, from any thread.

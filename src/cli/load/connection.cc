@@ -69,6 +69,7 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
   static constexpr size_t kReadBytes = 32 * kKiB;
   // Only a server that has no following users refuses this.
   static constexpr const char* kStayLocal = "HARBOR.LOCAL";
+  static constexpr const char* kPositions = "HARBOR.POSITIONS";
 
   // A completion handler that runs `step` on success, and otherwise fails the connection.
   template <class Step>
@@ -121,6 +122,7 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
     }
     if (credentials_.database != 0)
       greetings_.push_back({"SELECT", std::to_string(credentials_.database)});
+    if (credentials_.asks_for_positions) greetings_.push_back({kPositions, "ON"});
     for (const Command& greeting : greetings_) {
       AppendCommand(sending_, greeting);
     }
@@ -168,7 +170,8 @@ class Connection::Socket : public std::enable_shared_from_this<Socket> {
     filled_ = rest.size();
     if (ready) return handlers_.on_replies(replies_);
     for (size_t i = 0; i < greetings_.size(); ++i) {
-      if (!replies_[i].IsError() || greetings_[i][0] == kStayLocal) continue;
+      const bool is_optional = greetings_[i][0] == kStayLocal || greetings_[i][0] == kPositions;
+      if (!replies_[i].IsError() || is_optional) continue;
       // A server repeats the arguments of a command that it does not know, a password too.
       Bytes& text = replies_[i].text;
       text = text.substr(0, text.find(", with args"));

@@ -21,6 +21,7 @@ struct Credentials {
   std::string user;                                // Empty for the default user.
   std::string password;                            // Empty to send no AUTH.
   uint32_t database = 0;
+  bool asks_for_positions = false;  // In replies. A server may refuse.
 };
 
 // Trusts servers whose certificates come from the authority in this file, or with no file from one

@@ -45,6 +45,27 @@ TEST(Coverage, SkipsWritesThatWereNotAcknowledged) {
   EXPECT_EQ(coverage.covered_end(), 8);
 }
 
+TEST(Coverage, ARelaysWatermarkCoversByPositionAndLeavesTheOwnersFigure) {
+  Measurements measured;
+  Coverage coverage(measured);
+  coverage.NotePosition(100);
+  coverage.Acknowledge(0, 1ms);
+  coverage.Acknowledge(1, 1ms);
+  coverage.NotePosition(105);
+  coverage.Acknowledge(2, 5ms);
+  // As from a server that tells none.
+  coverage.NotePosition(std::nullopt);
+  coverage.Acknowledge(3, 8ms);
+  coverage.CoverThrough(99, 9ms);
+  coverage.CoverThrough(104, 15ms);
+  coverage.CoverThrough(200, 25ms);
+  EXPECT_FALSE(coverage.awaits_position());
+  coverage.Finish(30ms);
+  EXPECT_EQ(measured.worst_any_lag_us, (std::vector<int64_t>{0, 9000, 15000, 22000}));
+  EXPECT_EQ(measured.worst_lag_us, (std::vector<int64_t>{0, 9000, 19000, 29000}));
+  EXPECT_EQ(coverage.covered_end(), 0);
+}
+
 TEST(PositionSamples, BoundsWritesBetweenSamples) {
   PositionSamples samples;
   samples.Add({10}, 100);

@@ -82,6 +82,15 @@ std::optional<uint64_t> Dataset::HotRank(uint64_t sequence) const {
   return Zipf(Draw(Use::kKind, sequence) >> 32, hot_bits_) - 1;
 }
 
+Key Dataset::KeyOf(uint64_t sequence) const {
+  if (MakesNewKey(sequence)) return {Key::Kind::kNew, sequence};
+  return {Key::Kind::kHot, *HotRank(sequence)};
+}
+
+void Dataset::Name(Key key, Bytes& out) const {
+  key.kind == Key::Kind::kHot ? HotKey(key.number, out) : NewKey(key.number, out);
+}
+
 void Dataset::NewKey(uint64_t sequence, Bytes& out) const {
   const uint64_t id = Draw(Use::kNewKey, sequence);
   char text[24];

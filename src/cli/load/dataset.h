@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "cli/load/key.h"
 #include "cli/load/record.h"
 
 namespace harbor::load {
@@ -18,6 +19,8 @@ class Dataset {
   bool MakesNewKey(uint64_t sequence) const;
   // The rank of the hot key that a write changes, if any. Ranks follow Zipf's law.
   std::optional<uint64_t> HotRank(uint64_t sequence) const;
+  // The new key that a write makes, or else its hot one.
+  Key KeyOf(uint64_t sequence) const;
 
   // Payment transactions are spread evenly among the requests, and numbered from 0. The new key
   // of one is its idempotency key.
@@ -29,6 +32,7 @@ class Dataset {
   // These replace `out`. Keys have 24 bytes.
   void NewKey(uint64_t sequence, Bytes& out) const;
   void HotKey(uint64_t rank, Bytes& out) const;
+  void Name(Key key, Bytes& out) const;  // Of either kind.
   void Value(uint64_t sequence, Bytes& out) const;
 
   // The write whose value is exactly `value`, if there is one.

@@ -3,6 +3,78 @@
 #include <charconv>
 
 namespace harbor::load {
+namespace {
+
+void Raise(uint64_t& bound, bool is_counter, uint64_t sequence) {
+  bound = is_counter ? bound + 1 : sequence + 1;
+}
+
+Verdict JudgeAbsence(bool promised) { return promised ? Verdict::kMissing : Verdict::kAbsent; }
+
+Verdict JudgeNewKey(const Dataset& data, const LaneRecord& lane, uint64_t sequence, bool promised,
+                    const Reply& found) {
+  if (found.Is(Reply::Kind::kNil)) return JudgeAbsence(promised);
+  const bool right = data.WriterOf(found.text) == sequence && !lane.refused.Contains(sequence);
+  return right ? Verdict::kRight : Verdict::kWrong;
+}
+
+Verdict JudgeCounter(Bounds bounds, const Reply& found) {
+  if (found.Is(Reply::Kind::kNil)) return JudgeAbsence(bounds.least > 0);
+  uint64_t value = 0;
+  std::from_chars(found.text.data(), found.text.data() + found.text.size(), value);
+  if (found.text != std::to_string(value) || value > bounds.most) return Verdict::kWrong;
+  return value < bounds.least ? Verdict::kMissing : Verdict::kRight;
+}
+
+Verdict JudgeHotKey(const Dataset& data, const LaneRecord& lane, uint64_t rank, Bounds bounds,
+                    const Reply& found) {
+  if (found.Is(Reply::Kind::kNil)) return JudgeAbsence(bounds.least > 0);
+  const std::optional<uint64_t> writer = data.WriterOf(found.text);
+  if (!writer || *writer >= bounds.most || data.HotRank(*writer) != rank ||
+      lane.refused.Contains(*writer)) {
+    return Verdict::kWrong;
+  }
+  // A write left on a broken connection may land after those sent on the next.
+  const bool current = *writer + 1 >= bounds.least || lane.unknown.Contains(*writer);
+  return current ? Verdict::kRight : Verdict::kMissing;
+}
+
+}  // namespace
+
+LiveExpectation::LiveExpectation(const Plan& plan, const LaneRecord& lane)
+    : counters_(plan.workload == Workload::kCounters),
+      data_(plan, lane),
+      lane_(lane),
+      hot_(data_.hot_keys()) {}
+
+void LiveExpectation::CatchUp() {
+  for (; settled_ < lane_.sent; ++settled_) {
+    const std::optional<uint64_t> rank = data_.HotRank(settled_);
+    if (rank && lane_.Acknowledged(settled_)) Raise(hot_[*rank].least, counters_, settled_);
+  }
+  for (; offered_ < lane_.offered; ++offered_) {
+    if (const auto rank = data_.HotRank(offered_)) Raise(hot_[*rank].most, counters_, offered_);
+  }
+}
+
+LiveExpectation::Read LiveExpectation::Begin(uint64_t sequence, Bytes& out) {
+  CatchUp();
+  const Key key = data_.KeyOf(sequence);
+  data_.Name(key, name_);
+  data_.AppendRead(name_, out);
+  if (key.kind == Key::Kind::kHot) return {key, hot_[key.number].least};
+  return {key, lane_.Acknowledged(sequence) ? sequence + 1 : 0};
+}
+
+Verdict LiveExpectation::Judge(const Read& read, const Reply& found) {
+  const uint64_t number = read.key.number;
+  if (read.key.kind == Key::Kind::kNew) {
+    return JudgeNewKey(data_, lane_, number, read.least > 0, found);
+  }
+  CatchUp();
+  const Bounds bounds{read.least, hot_[number].most};
+  return counters_ ? JudgeCounter(bounds, found) : JudgeHotKey(data_, lane_, number, bounds, found);
+}
 
 Expectation::Expectation(const Plan& plan, const LaneRecord& lane, uint64_t promised)
     : counters_(plan.workload == Workload::kCounters),
@@ -15,9 +87,9 @@ Expectation::Expectation(const Plan& plan, const LaneRecord& lane, uint64_t prom
     const std::optional<uint64_t> rank = data_.HotRank(sequence);
     if (!rank || lane.refused.Contains(sequence)) continue;
     Bounds& bounds = hot_[*rank];
-    bounds.most = counters_ ? bounds.most + 1 : sequence + 1;
+    Raise(bounds.most, counters_, sequence);
     if (sequence < promised && lane.Acknowledged(sequence)) {
-      bounds.least = counters_ ? bounds.least + 1 : sequence + 1;
+      Raise(bounds.least, counters_, sequence);
     }
   }
 }
@@ -32,7 +104,7 @@ void Expectation::ForEachOtherKey(const std::function<void(Key)>& visit) const {
 Bytes Expectation::Name(Key key) const {
   if (key.in_books()) return books_->payments().Name(key);
   Bytes name;
-  key.kind == Key::Kind::kHot ? data_.HotKey(key.number, name) : data_.NewKey(key.number, name);
+  data_.Name(key, name);
   return name;
 }
 
@@ -46,33 +118,13 @@ Verdict Expectation::Judge(Key key, const Reply& found) const {
 }
 
 Verdict Expectation::OfNewKey(uint64_t sequence, const Reply& found) const {
-  if (found.Is(Reply::Kind::kNil)) {
-    const bool promised = sequence < promised_ && lane_.Acknowledged(sequence);
-    return promised ? Verdict::kMissing : Verdict::kAbsent;
-  }
-  const bool right = data_.WriterOf(found.text) == sequence && !lane_.refused.Contains(sequence);
-  return right ? Verdict::kRight : Verdict::kWrong;
+  return JudgeNewKey(data_, lane_, sequence, sequence < promised_ && lane_.Acknowledged(sequence),
+                     found);
 }
 
 Verdict Expectation::OfHotKey(uint64_t rank, const Reply& found) const {
-  const Bounds& bounds = hot_[rank];
-  if (found.Is(Reply::Kind::kNil)) return bounds.least > 0 ? Verdict::kMissing : Verdict::kAbsent;
-
-  if (counters_) {
-    uint64_t value = 0;
-    std::from_chars(found.text.data(), found.text.data() + found.text.size(), value);
-    if (found.text != std::to_string(value) || value > bounds.most) return Verdict::kWrong;
-    return value < bounds.least ? Verdict::kMissing : Verdict::kRight;
-  }
-
-  const std::optional<uint64_t> writer = data_.WriterOf(found.text);
-  if (!writer || *writer >= bounds.most || data_.HotRank(*writer) != rank ||
-      lane_.refused.Contains(*writer)) {
-    return Verdict::kWrong;
-  }
-  // A write left on a broken connection may land after those sent on the next.
-  const bool current = *writer + 1 >= bounds.least || lane_.unknown.Contains(*writer);
-  return current ? Verdict::kRight : Verdict::kMissing;
+  return counters_ ? JudgeCounter(hot_[rank], found)
+                   : JudgeHotKey(data_, lane_, rank, hot_[rank], found);
 }
 
 }  // namespace harbor::load

@@ -4,6 +4,41 @@
 
 namespace harbor::load {
 
+// What a key may hold. Of a counter: its value. Of another key: one more than the number of the
+// write, or 0 for none.
+struct Bounds {
+  uint64_t least = 0;
+  uint64_t most = 0;
+};
+
+// What a reader may find in the keys of a lane while it is writing: no less than was acknowledged
+// before the read began, and no more than was offered before it ended.
+class LiveExpectation {
+ public:
+  struct Read {
+    Key key;
+    uint64_t least;
+  };
+
+  // `lane` is the lane's record so far, and must outlive this.
+  LiveExpectation(const Plan& plan, const LaneRecord& lane);
+
+  // Appends the command that reads the key of this write.
+  Read Begin(uint64_t sequence, Bytes& out);
+  Verdict Judge(const Read& read, const Reply& found);
+
+ private:
+  void CatchUp();
+
+  const bool counters_;
+  const Dataset data_;
+  const LaneRecord& lane_;
+  std::vector<Bounds> hot_;
+  uint64_t settled_ = 0;  // How far `hot_` has followed the lane.
+  uint64_t offered_ = 0;
+  Bytes name_;
+};
+
 // What a reader may find in the keys of a lane, after its run.
 class Expectation {
  public:
@@ -25,12 +60,6 @@ class Expectation {
   Verdict OfHotKey(uint64_t rank, const Reply& found) const;
 
  private:
-  // Of a counter: its value. Of another key: one more than the number of the write it holds.
-  struct Bounds {
-    uint64_t least = 0;
-    uint64_t most = 0;
-  };
-
   const bool counters_;
   const Dataset data_;
   const LaneRecord lane_;

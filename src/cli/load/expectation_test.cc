@@ -53,6 +53,23 @@ TEST(Dataset, PaymentsHaveTheStatedShape) {
   EXPECT_NEAR(double(hot) / kWrites, 0.5, 0.02);
 }
 
+TEST(LiveExpectation, DemandsWhatWasAcknowledgedBeforeTheReadBegan) {
+  LaneRecord lane{.id = 1, .first_slot = 100, .end_slot = 140, .offered = 4, .sent = 2};
+  const Plan plan{.seed = 5, .hot_percent = 100, .hot_keys = 1, .lanes = 2};
+  const Dataset data(plan, lane);
+  LiveExpectation expected(plan, lane);
+  Bytes out;
+  const LiveExpectation::Read read = expected.Begin(0, out);
+  lane.sent = 4;
+  lane.offered = 5;
+  EXPECT_EQ(expected.Judge(read, {}), kMissing);
+  EXPECT_EQ(expected.Judge(read, ValueOf(data, 0)), kMissing);
+  EXPECT_EQ(expected.Judge(read, ValueOf(data, 1)), kRight);
+  EXPECT_EQ(expected.Judge(read, ValueOf(data, 4)), kRight);
+  EXPECT_EQ(expected.Judge(read, ValueOf(data, 5)), kWrong);
+  EXPECT_EQ(expected.Judge(expected.Begin(0, out), ValueOf(data, 2)), kMissing);
+}
+
 TEST(Expectation, JudgesNewKeys) {
   for (const Workload workload : {Workload::kPayments, Workload::kBlobs}) {
     const Expectation expected = Expect(workload, 0);

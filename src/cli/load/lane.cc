@@ -38,7 +38,9 @@ void OwnerLink::Tend(bool waiting) {
 
 void OwnerLink::Connect() {
   const Router& router = place_.router;
-  Join(place_.lines.To(place_.io, router.credentials(), router.Owner(slot_), channel_));
+  Credentials credentials = router.credentials();
+  credentials.asks_for_positions = asks_for_positions_;
+  Join(place_.lines.To(place_.io, credentials, router.Owner(slot_), channel_));
 }
 
 void OwnerLink::Share(uint32_t channel) {
@@ -93,7 +95,9 @@ Lane::Lane(Workplace& place, LaneRecord record, const Options& options,
       link_(place, record_.first_slot, options.channel,
             {.on_replies = [this](std::span<Reply> replies) { OnReplies(replies); },
              .on_lost = [this] { AbandonInFlight(); },
-             .on_sent = [this] { Send(); }}) {}
+             .on_sent = [this] { Send(); }}) {
+  if (options.track_positions) link_.AskForPositions();
+}
 
 void Lane::OfferThrough(Duration time) {
   started_ = true;
@@ -105,6 +109,16 @@ void Lane::OfferThrough(Duration time) {
 Duration Lane::IntendedTime(uint64_t sequence) const {
   const double bursts = (sequence + 1 - phase_) / options_.rate / ToSeconds(options_.burst);
   return int64_t(std::ceil(bursts - 1e-6)) * options_.burst;
+}
+
+void Lane::KeepInStepWith(const Lane& other, double ratio) {
+  in_step_with_ = &other;
+  step_ratio_ = ratio;
+}
+
+bool Lane::IsAhead() const {
+  return in_step_with_ != nullptr &&
+         record_.offered >= (in_step_with_->record_.offered + options_.pipeline) * step_ratio_;
 }
 
 void Lane::Tick() {
@@ -124,7 +138,7 @@ void Lane::Send() {
   while (in_flight_.size() < options_.pipeline && in_flight_bytes_ < kMaxInFlightBytes &&
          out.size() < most_bytes) {
     if (next_ == record_.offered) {
-      if (paced || !started_ || !offering_ || offered_all()) break;
+      if (paced || !started_ || !offering_ || offered_all() || IsAhead()) break;
       ++record_.offered;
     }
     const size_t before = out.size();
@@ -140,6 +154,7 @@ void Lane::Send() {
 void Lane::OnReplies(std::span<Reply> replies) {
   const Duration now = place_.Elapsed();
   for (const Reply& reply : replies) {
+    if (reply.position) coverage_.NotePosition(reply.position);
     if (reply.IsError()) NoteError(reply);
     if (++replies_to_oldest_ == script_->Commands(next_ - in_flight_.size())) Settle(reply, now);
   }
@@ -170,10 +185,13 @@ void Lane::Settle(const Reply& reply, Duration now) {
   record_.sent = sequence + 1;
   if (reply.IsError()) return record_.unknown.Add(sequence, sequence + 1);
   if (!script_->IsRight(sequence, reply)) {
-    place_.measured.wrong.Add(
-        fmt::format("request {} of lane {} got {}", sequence, record_.id, reply.Describe()));
+    place_.measured.wrong.Add(fmt::format("{} {} of lane {} got {}",
+                                          options_.reads_beside_writes ? "read" : "request",
+                                          sequence, record_.id, reply.Describe()));
   }
-  place_.measured.At(now).latency.Add(now - request.intended);
+  Measurements& measured = place_.measured;
+  (options_.reads_beside_writes ? measured.Reads().At(now) : measured.At(now).latency)
+      .Add(now - request.intended);
   if (options_.track_coverage) coverage_.Acknowledge(sequence, now);
 }
 
@@ -186,6 +204,7 @@ void Lane::AbandonInFlight() {
     record_.unknown.Add(oldest, next_);
     record_.sent = next_;
   }
+  coverage_.NotePosition(std::nullopt);
   next_ = record_.sent;
   in_flight_.clear();
   in_flight_bytes_ = 0;
@@ -196,6 +215,7 @@ void Lane::AbandonInFlight() {
 LaneRecord Lane::Finish() {
   AbandonInFlight();
   if (options_.track_coverage) coverage_.Finish(place_.Elapsed());
+  if (options_.reads_beside_writes) place_.measured.Reads().offered += record_.offered;
   record_.covered = coverage_.covered_end();
   return record_;
 }

@@ -50,6 +50,8 @@ class OwnerLink {
   void Share(uint32_t channel);
   // Its next connection will be its own.
   void StopSharing() { channel_.reset(); }
+  // On the connections that it makes.
+  void AskForPositions() { asks_for_positions_ = true; }
 
  private:
   void Connect();
@@ -64,6 +66,7 @@ class OwnerLink {
   std::shared_ptr<Line::Sender> sender_;  // Set with the line.
   Instant heard_;                         // Or when nothing was due.
   Instant connect_at_;
+  bool asks_for_positions_ = false;
 };
 
 // Sends a script's requests in order over one connection, and records what became of each.
@@ -76,6 +79,8 @@ class Lane {
     size_t pipeline = 0;
     uint64_t requests = UINT64_MAX;  // The most to offer.
     bool track_coverage = false;
+    bool track_positions = false;
+    bool reads_beside_writes = false;  // Such a lane is measured apart.
     Lines::Channel channel;
   };
   using MakeScript = std::function<std::unique_ptr<Script>(const LaneRecord&)>;
@@ -85,7 +90,10 @@ class Lane {
   // Offers the requests that are due by `time`. Never goes back.
   void OfferThrough(Duration time);
   void StopOffering() { offering_ = false; }
+  // If it is unpaced, it offers `ratio` requests for each of the other's, give or take a pipeline.
+  void KeepInStepWith(const Lane& other, double ratio);
   void Tick();
+  const LaneRecord& record() const { return record_; }
   bool offered_all() const { return record_.offered == requests_; }
   bool idle() const { return in_flight_.empty() && next_ == record_.offered; }
   Coverage& coverage() { return coverage_; }
@@ -97,6 +105,7 @@ class Lane {
     size_t bytes;
   };
 
+  bool IsAhead() const;
   void Send();
   void OnReplies(std::span<Reply> replies);
   void Settle(const Reply& reply, Duration now);
@@ -113,6 +122,8 @@ class Lane {
   const uint64_t requests_;
   Coverage coverage_;
   OwnerLink link_;
+  const Lane* in_step_with_ = nullptr;
+  double step_ratio_ = 1;
   bool offering_ = true;
   bool started_ = false;
   uint64_t next_ = 0;

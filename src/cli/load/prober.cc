@@ -2,10 +2,15 @@
 
 #include <list>
 
+#include "cli/load/relay_probe.h"
+
 namespace harbor::load {
 namespace {
 
 using Counts = PositionSamples::Counts;
+
+// An owner is late once it has not answered for this much longer than a probe may wait.
+constexpr Duration kOwnerMargin = 2ms;
 
 // A connection with at most one probe under way, which is about the writes acknowledged before it.
 //
@@ -81,15 +86,18 @@ class Probe {
 class WatermarkProber : public Prober {
  public:
   WatermarkProber(Workplace& place, const ProbeOptions& options, uint32_t slot,
-                  std::vector<Coverage*> lanes)
+                  std::vector<Coverage*> lanes, Exposure* exposure)
       : place_(place),
         options_(options),
         key_(KeyInSlot("bench:probe:", slot)),
         lanes_(std::move(lanes)),
-        probe_(place, slot, options.channel, std::bind_front(&WatermarkProber::OnAnswer, this)) {}
+        exposure_(exposure),
+        probe_(place, slot, options.channel, std::bind_front(&WatermarkProber::OnAnswer, this)),
+        relay_(place, key_, options.peer, options.interval, lanes_) {}
 
   // Asking again on the tick, not on the answer, bounds the rate of probes.
   void Tick() override {
+    relay_.Tick(/*owner_is_late=*/Now() > told_at_ + options_.interval + kOwnerMargin);
     probe_.Tend();
     if (!probe_.free()) return;
     probe_.Send({{"HARBOR.WATERMARK", key_, options_.peer, std::to_string(watermark_),
@@ -99,21 +107,29 @@ class WatermarkProber : public Prober {
 
  private:
   void OnAnswer(const Reply& reply, Counts acknowledged) {
+    if (exposure_ != nullptr) exposure_->NoteSample(acknowledged, reply.At(1).AsInteger());
     samples_.Add(std::move(acknowledged), reply.At(1).AsInteger());
     if (reply.At(2).Is(Reply::Kind::kNil)) return;
+    told_at_ = Now();
     watermark_ = std::max<Position>(watermark_, reply.At(2).AsInteger());
     const Duration now = std::max(place_.Elapsed(), 0us);
     for (size_t lane = 0; lane < lanes_.size(); ++lane) {
       lanes_[lane]->Cover(samples_.Covered(lane, watermark_), now);
+      lanes_[lane]->CoverThrough(watermark_, now);
     }
     samples_.Forget(watermark_);
+    // This stands in for the commits of a node that died before it had told of them.
+    if (exposure_ != nullptr) exposure_->NoteCommit(1, watermark_, now);
   }
 
   Workplace& place_;
   const ProbeOptions options_;
   const Bytes key_;
   const std::vector<Coverage*> lanes_;
+  Exposure* const exposure_;
   Probe probe_;
+  RelayProbe relay_;
+  Instant told_at_{};  // By the owner, of any watermark.
   PositionSamples samples_;
   Position watermark_ = 0;
 };
@@ -173,9 +189,9 @@ class WaitProber : public Prober {
 }  // namespace
 
 std::unique_ptr<Prober> MakeProber(Workplace& place, const ProbeOptions& options, uint32_t slot,
-                                   std::vector<Coverage*> lanes) {
+                                   std::vector<Coverage*> lanes, Exposure* exposure) {
   if (options.kind == LagProbe::kWatermark) {
-    return std::make_unique<WatermarkProber>(place, options, slot, std::move(lanes));
+    return std::make_unique<WatermarkProber>(place, options, slot, std::move(lanes), exposure);
   }
   return std::make_unique<WaitProber>(place, options, slot, std::move(lanes));
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cli/load/exposure.h"
 #include "cli/load/lane.h"
 
 namespace harbor::load {
@@ -29,7 +30,8 @@ class Prober {
   virtual void Tick() = 0;
 };
 
+// `exposure` may be null, and must be unless the kind is kWatermark.
 std::unique_ptr<Prober> MakeProber(Workplace& place, const ProbeOptions& options, uint32_t slot,
-                                   std::vector<Coverage*> lanes);
+                                   std::vector<Coverage*> lanes, Exposure* exposure);
 
 }  // namespace harbor::load

@@ -20,6 +20,12 @@ constexpr size_t kMaxExamples = 10;
 
 Bytes ChecksumOf(BytesView body) { return fmt::format("{:08x}", Crc32c(body)); }
 
+template <class T>
+T& GrownTo(std::vector<T>& items, size_t index) {
+  if (index >= items.size()) items.resize(index + 1);
+  return items[index];
+}
+
 Record LoadRecord(const std::string& path) {
   const std::ifstream file(path, std::ios::binary);
   if (!file) Fail(Fault::kInvalid, "cannot read {}: {}", path, std::strerror(errno));
@@ -89,15 +95,41 @@ void Complaints::Merge(const Complaints& other) {
   count = total;
 }
 
-Measurements::Second& Measurements::At(Duration time) {
-  const size_t second = time / 1s;
-  if (second >= seconds.size()) seconds.resize(second + 1);
-  return seconds[second];
+Histogram& ReadMeasurements::At(Duration time) { return GrownTo(seconds, time / 1s); }
+
+void ReadMeasurements::Merge(const ReadMeasurements& other) {
+  offered += other.offered;
+  for (size_t i = 0; i < other.seconds.size(); ++i) {
+    At(i * 1s).Merge(other.seconds[i]);
+  }
 }
 
-void Measurements::RaiseWorstLag(size_t tick, Duration lag) {
-  if (tick >= worst_lag_us.size()) worst_lag_us.resize(tick + 1);
-  worst_lag_us[tick] = std::max(worst_lag_us[tick], lag.count());
+Histogram& ExposureMeasurements::At(Duration time) { return GrownTo(seconds, time / 1s); }
+
+void ExposureMeasurements::RaiseWorst(size_t tick, Duration lag, uint32_t log) {
+  GrownTo(worst_log, tick);
+  if (lag.count() <= GrownTo(worst_us, tick)) return;
+  worst_us[tick] = lag.count();
+  worst_log[tick] = log;
+}
+
+void ExposureMeasurements::Merge(const ExposureMeasurements& other) {
+  for (size_t i = 0; i < other.seconds.size(); ++i) {
+    GrownTo(seconds, i).Merge(other.seconds[i]);
+  }
+  for (size_t tick = 0; tick < other.worst_us.size(); ++tick) {
+    RaiseWorst(tick, Duration(other.worst_us[tick]), other.worst_log.at(tick));
+  }
+  at_end += other.at_end;
+}
+
+Measurements::Second& Measurements::At(Duration time) { return GrownTo(seconds, time / 1s); }
+
+void Measurements::RaiseWorstLag(Figure figure, size_t tick, Duration lag, uint32_t log) {
+  if (figure == Figure::kExposure) return Exposed().RaiseWorst(tick, lag, log);
+  if (figure == Figure::kAny && !worst_any_lag_us) worst_any_lag_us.emplace();
+  int64_t& worst = GrownTo(figure == Figure::kAny ? *worst_any_lag_us : worst_lag_us, tick);
+  worst = std::max(worst, lag.count());
 }
 
 void Measurements::Merge(const Measurements& other) {
@@ -106,10 +138,15 @@ void Measurements::Merge(const Measurements& other) {
     At(i * 1s).lag.Merge(other.seconds[i].lag);
   }
   for (size_t tick = 0; tick < other.worst_lag_us.size(); ++tick) {
-    RaiseWorstLag(tick, Duration(other.worst_lag_us[tick]));
+    RaiseWorstLag(Figure::kOwner, tick, Duration(other.worst_lag_us[tick]));
   }
+  for (size_t tick = 0; other.worst_any_lag_us && tick < other.worst_any_lag_us->size(); ++tick) {
+    RaiseWorstLag(Figure::kAny, tick, Duration((*other.worst_any_lag_us)[tick]));
+  }
+  if (other.exposure) Exposed().Merge(*other.exposure);
   wrong.Merge(other.wrong);
   errors.Merge(other.errors);
+  if (other.reads) Reads().Merge(*other.reads);
 }
 
 void Record::CheckUnexpired() const {

@@ -93,6 +93,37 @@ struct Complaints {
 
 constexpr Duration kLagTick = 10ms;
 
+// Of the reads that ran beside a run's writes.
+struct ReadMeasurements {
+  uint64_t offered = 0;
+  std::vector<Histogram> seconds;  // The latency of those answered in each.
+
+  Histogram& At(Duration time);
+  void Merge(const ReadMeasurements& other);
+
+  HARBOR_FIELDS(offered, seconds);
+};
+
+struct ExposureMeasurements {
+  std::vector<Histogram> seconds;  // Of the writes acknowledged in each.
+  std::vector<int64_t> worst_us;   // By tick.
+  std::vector<uint32_t> worst_log;
+  uint64_t at_end = 0;  // The acknowledged writes that the standby was never seen to commit.
+
+  Histogram& At(Duration time);
+  void RaiseWorst(size_t tick, Duration lag, uint32_t log);
+  void Merge(const ExposureMeasurements& other);
+
+  HARBOR_FIELDS(seconds, worst_us, worst_log, at_end);
+};
+
+// Until when an acknowledged write counts towards the lag.
+enum class Figure {
+  kOwner,     // The log's owner says that a watermark covers it.
+  kAny,       // Any node of the primary says so.
+  kExposure,  // The standby has committed it.
+};
+
 // Times count from the start of the run.
 struct Measurements {
   struct Second {
@@ -105,12 +136,17 @@ struct Measurements {
   std::vector<int64_t> worst_lag_us;  // By tick.
   Complaints wrong;
   Complaints errors;
+  Added<ReadMeasurements> reads;
+  Added<std::vector<int64_t>> worst_any_lag_us;
+  Added<ExposureMeasurements> exposure;
 
   Second& At(Duration time);
-  void RaiseWorstLag(size_t tick, Duration lag);
+  ReadMeasurements& Reads() { return reads ? *reads : reads.emplace(); }
+  ExposureMeasurements& Exposed() { return exposure ? *exposure : exposure.emplace(); }
+  void RaiseWorstLag(Figure figure, size_t tick, Duration lag, uint32_t log = 0);
   void Merge(const Measurements& other);
 
-  HARBOR_FIELDS(seconds, worst_lag_us, wrong, errors);
+  HARBOR_FIELDS(seconds, worst_lag_us, wrong, errors, reads, worst_any_lag_us, exposure);
 };
 
 struct Record {

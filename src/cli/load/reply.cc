@@ -42,10 +42,19 @@ bool ParseArray(BytesView& input, size_t size, Reply& reply, int depth) {
   return true;
 }
 
+bool ParseAfterAttributes(BytesView& input, size_t pairs, Reply& reply, int depth) {
+  Reply attributes;
+  if (!ParseArray(input, 2 * pairs, attributes, depth)) return false;
+  for (size_t i = 0; i < attributes.items.size(); i += 2) {
+    if (attributes.At(i).IsStatus("position")) reply.position = attributes.At(i + 1).AsInteger();
+  }
+  return Parse(input, reply, depth + 1);
+}
+
 bool Parse(BytesView& input, Reply& reply, int depth) {
   if (input.empty()) return false;
   const char type = input[0];
-  if (BytesView("+-:$*").find(type) == BytesView::npos) {
+  if (BytesView("+-:$*|").find(type) == BytesView::npos) {
     Fail(Fault::kCorrupt, "the server does not speak the Redis protocol: it sent {:?}",
          input.substr(0, 40));
   }
@@ -66,6 +75,7 @@ bool Parse(BytesView& input, Reply& reply, int depth) {
     return true;
   }
   if (number < 0) return true;
+  if (type == '|') return ParseAfterAttributes(input, number, reply, depth);
   return type == '$' ? ParseBulk(input, number, reply) : ParseArray(input, number, reply, depth);
 }
 

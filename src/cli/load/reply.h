@@ -16,6 +16,7 @@ struct Reply {
   int64_t integer = 0;
   Bytes text;
   std::vector<Reply> items;
+  std::optional<Position> position;  // From the attribute that HARBOR.POSITIONS asks for.
 
   bool Is(Kind wanted) const { return kind == wanted; }
   bool IsError() const { return kind == Kind::kError; }

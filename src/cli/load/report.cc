@@ -39,7 +39,12 @@ Json Counts(const Record& record) {
           {"wrong", record.measured.wrong.count}};
 }
 
-// Whether all was acknowledged, and at most a tenth of a second's worth after the load had ended.
+// Whether more than a tenth of a second's worth was answered after the load had ended.
+bool IsTooMany(uint64_t late, uint64_t offered, const Record& record) {
+  return late * ToSeconds(Duration(record.load_us)) > offered * 0.1;
+}
+
+// Whether all was acknowledged, and little of it late.
 bool KeptUp(const Record& record, const Json& counts) {
   const double length = ToSeconds(Duration(record.load_us));
   const uint64_t offered = counts["offered"];
@@ -47,7 +52,63 @@ bool KeptUp(const Record& record, const Json& counts) {
   for (size_t i = std::ceil(length); i < record.measured.seconds.size(); ++i) {
     late += record.measured.seconds[i].latency.count();
   }
-  return counts["acknowledged"] == offered && late * length <= offered * 0.1;
+  return counts["acknowledged"] == offered && !IsTooMany(late, offered, record);
+}
+
+// As with writes, late replies count in the percentiles unless the window has an end.
+void AddReads(const Record& record, Window window, Json& summary) {
+  const ReadMeasurements& reads = *record.measured.reads;
+  const double to = window.to ? *window.to : ToSeconds(Duration(record.load_us));
+  Histogram latency;
+  uint64_t answered = 0, in_time = 0, late = 0;
+  for (size_t i = 0; i < reads.seconds.size(); ++i) {
+    const uint64_t count = reads.seconds[i].count();
+    answered += count;
+    if (int64_t(i) * 1s >= Duration(record.load_us)) late += count;
+    if (i < window.from || i >= window.to.value_or(SIZE_MAX)) continue;
+    latency.Merge(reads.seconds[i]);
+    if (i < to) in_time += count;
+  }
+  summary["reads_offered"] = reads.offered;
+  summary["reads_answered"] = answered;
+  summary["reads_per_second"] = to > window.from ? std::llround(in_time / (to - window.from)) : 0;
+  summary["read_ms"] = Percentiles(latency);
+  if (answered < reads.offered || IsTooMany(late, reads.offered, record)) {
+    summary["kept_up"] = false;
+  }
+}
+
+Json WorstOf(const std::vector<int64_t>& ticks_us, Duration from, Duration to) {
+  Histogram worst;
+  const size_t end_tick = std::min<size_t>(to / kLagTick, ticks_us.size());
+  for (size_t tick = from / kLagTick; tick < end_tick; ++tick) {
+    worst.Add(Duration(ticks_us[tick]));
+  }
+  return Percentiles(worst);
+}
+
+// Earlier releases asked only owners.
+const std::vector<int64_t>& AnyLagOf(const Measurements& measured) {
+  return measured.worst_any_lag_us ? *measured.worst_any_lag_us : measured.worst_lag_us;
+}
+
+void AddExposure(const ExposureMeasurements& exposure, Window window, Duration to, Json& summary) {
+  Histogram each;
+  for (size_t i = window.from; i < std::min(window.to.value_or(SIZE_MAX), exposure.seconds.size());
+       ++i) {
+    each.Merge(exposure.seconds[i]);
+  }
+  summary["exposure_ms"] = Percentiles(each);
+  summary["worst_exposure_ms"] = WorstOf(exposure.worst_us, int64_t(window.from) * 1s, to);
+  summary["exposed_at_end"] = exposure.at_end;
+}
+
+Json TicksOf(const std::vector<int64_t>& ticks_us) {
+  Json ticks = Json::array();
+  for (const int64_t lag_us : ticks_us) {
+    ticks.push_back(Milliseconds(Duration(lag_us)));
+  }
+  return ticks;
 }
 
 Json Series(const Measurements& measured) {
@@ -57,11 +118,18 @@ Json Series(const Measurements& measured) {
                        {"write_ms", Percentiles(second.latency)},
                        {"lag_ms", Percentiles(second.lag)}});
   }
-  Json ticks = Json::array();
-  for (const int64_t lag_us : measured.worst_lag_us) {
-    ticks.push_back(Milliseconds(Duration(lag_us)));
+  for (size_t i = 0; measured.reads && i < measured.reads->seconds.size(); ++i) {
+    if (i < seconds.size()) seconds[i]["read_ms"] = Percentiles(measured.reads->seconds[i]);
   }
-  return {{"seconds", seconds}, {"tick_ms", Milliseconds(kLagTick)}, {"worst_lag_ms", ticks}};
+  Json series = {{"seconds", seconds},
+                 {"tick_ms", Milliseconds(kLagTick)},
+                 {"worst_lag_ms", TicksOf(measured.worst_lag_us)},
+                 {"worst_any_lag_ms", TicksOf(AnyLagOf(measured))}};
+  if (measured.exposure) {
+    series["worst_exposure_ms"] = TicksOf(measured.exposure->worst_us);
+    series["most_exposed_log"] = measured.exposure->worst_log;
+  }
+  return series;
 }
 
 std::string DescribePercentiles(std::string_view label, const Json& percentiles) {
@@ -104,18 +172,16 @@ Json Summarize(const Record& record, Window window, bool series) {
     total.lag.Merge(measured.seconds[i].lag);
     if (int64_t(i) * 1s < to) in_time += measured.seconds[i].latency.count();
   }
-  Histogram worst;
-  const size_t end_tick = std::min<size_t>(to / kLagTick, measured.worst_lag_us.size());
-  for (size_t tick = from / kLagTick; tick < end_tick; ++tick) {
-    worst.Add(Duration(measured.worst_lag_us[tick]));
-  }
 
   Json summary = Counts(record);
   summary["kept_up"] = KeptUp(record, summary);
   summary["acknowledged_per_second"] = to > from ? std::llround(in_time / ToSeconds(to - from)) : 0;
   summary["write_ms"] = Percentiles(total.latency);
   summary["lag_ms"] = Percentiles(total.lag);
-  summary["worst_lag_ms"] = Percentiles(worst);
+  summary["worst_lag_ms"] = WorstOf(measured.worst_lag_us, from, to);
+  summary["worst_any_lag_ms"] = WorstOf(AnyLagOf(measured), from, to);
+  if (measured.exposure) AddExposure(*measured.exposure, window, to, summary);
+  if (measured.reads) AddReads(record, window, summary);
   summary["wrong_examples"] = ToJson(measured.wrong);
   summary["error_examples"] = ToJson(measured.errors);
   if (series) summary["series"] = Series(measured);
@@ -136,6 +202,13 @@ std::string DescribeRun(const Json& summary) {
   text += DescribePercentiles("latency", summary["write_ms"]);
   text += DescribePercentiles("lag per write", summary["lag_ms"]);
   text += DescribePercentiles("worst log's lag", summary["worst_lag_ms"]);
+  text += DescribePercentiles("by any node", summary["worst_any_lag_ms"]);
+  text += DescribePercentiles("worst exposure", summary.value("worst_exposure_ms", Json()));
+  if (summary.contains("read_ms")) {
+    text += fmt::format("{:<17} {} of {} answered ({} a second)\n", "reads",
+                        count("reads_answered"), count("reads_offered"), count("reads_per_second"));
+    text += DescribePercentiles("read latency", summary["read_ms"]);
+  }
   text += fmt::format("{:<17} {}\n", "wrong answers", count("wrong"));
   text += DescribeExamples("wrong", summary["wrong_examples"]);
   text += DescribeExamples("error", summary["error_examples"]);

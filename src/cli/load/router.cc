@@ -6,7 +6,7 @@
 #include <random>
 #include <sstream>
 
-#include "core/base/slots.h"
+#include "core/base/log_map.h"
 
 namespace harbor::load {
 namespace {
@@ -122,8 +122,8 @@ void Router::FindLogs(Client& client, const std::string& server) {
   is_harbor_ = true;
   const uint32_t count = reply.At(0).AsInteger() + 1;
   logs_.clear();
-  for (uint32_t log = 0; log < count; ++log) {
-    logs_.push_back({FirstSlot(log, count), FirstSlot(log + 1, count)});
+  for (const auto& [slots, log] : LogMap{count}.Runs()) {
+    logs_.push_back({slots.first, slots.end});
   }
 }
 

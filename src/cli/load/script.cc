@@ -130,12 +130,40 @@ class Reads : public Script {
 
  private:
   Key Pick(uint64_t sequence) const {
-    const uint64_t write = Mix(sequence) % expected_.promised();
-    if (expected_.data().MakesNewKey(write)) return {Key::Kind::kNew, write};
-    return {Key::Kind::kHot, *expected_.data().HotRank(write)};
+    return expected_.data().KeyOf(Mix(sequence) % expected_.promised());
   }
 
   const Expectation expected_;
+};
+
+class LiveReads : public Script {
+ public:
+  LiveReads(const Plan& plan, const LaneRecord& reading, const LaneRecord& writing)
+      : reading_(reading), writing_(writing), expected_(plan, writing) {}
+
+  // A read that is sent again is a new one.
+  void Append(uint64_t sequence, Bytes& out) override {
+    begun_.erase(begun_.begin(), begun_.lower_bound(reading_.sent));
+    begun_.insert_or_assign(sequence, expected_.Begin(PickWrite(sequence), out));
+  }
+
+  bool IsRight(uint64_t sequence, const Reply& reply) override {
+    const Verdict verdict = expected_.Judge(begun_.at(sequence), reply);
+    return verdict == Verdict::kRight || verdict == Verdict::kAbsent;
+  }
+
+ private:
+  // A stale answer is likeliest to lack the newest write, so some reads ask for that.
+  uint64_t PickWrite(uint64_t sequence) const {
+    constexpr uint64_t kNewestOneIn = 8;
+    const uint64_t settled = std::max<uint64_t>(writing_.sent, 1);
+    return sequence % kNewestOneIn == 0 ? settled - 1 : Mix(sequence) % settled;
+  }
+
+  const LaneRecord& reading_;
+  const LaneRecord& writing_;
+  LiveExpectation expected_;
+  std::map<uint64_t, LiveExpectation::Read> begun_;
 };
 
 }  // namespace
@@ -147,6 +175,11 @@ std::unique_ptr<Script> WriteScript(const Plan& plan, const LaneRecord& lane) {
 
 std::unique_ptr<Script> ReadScript(const Record& earlier, const LaneRecord& written) {
   return std::make_unique<Reads>(earlier, written);
+}
+
+std::unique_ptr<Script> LiveReadScript(const Plan& plan, const LaneRecord& reading,
+                                       const LaneRecord& writing) {
+  return std::make_unique<LiveReads>(plan, reading, writing);
 }
 
 }  // namespace harbor::load

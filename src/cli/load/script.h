@@ -24,5 +24,9 @@ class Script {
 std::unique_ptr<Script> WriteScript(const Plan& plan, const LaneRecord& lane);
 // Reads the keys of writes picked at random from those that an earlier run promised.
 std::unique_ptr<Script> ReadScript(const Record& earlier, const LaneRecord& written);
+// Reads the keys of writes picked at random from those that another lane has made so far. Both
+// records must outlive the script.
+std::unique_ptr<Script> LiveReadScript(const Plan& plan, const LaneRecord& reading,
+                                       const LaneRecord& writing);
 
 }  // namespace harbor::load

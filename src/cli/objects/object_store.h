@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "core/base/types.h"
 #include "core/runtime/task.h"
@@ -34,6 +35,8 @@ class ObjectStore {
   virtual Task<Bytes> Get(std::string name, std::optional<ObjectRange> range) = 0;
   // By their whole names.
   virtual Task<Sizes> List(std::string folder) = 0;
+  // The objects that a store which keeps versions shows as deleted. None if it does not tell.
+  virtual Task<std::set<std::string>> ListDeleted(std::string /*folder*/) { co_return {}; }
   // A missing object is no error.
   virtual Task<> Delete(std::string name) = 0;
 };

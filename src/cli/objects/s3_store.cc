@@ -99,6 +99,34 @@ class S3Store final : public ObjectStore {
     co_return sizes;
   }
 
+  Task<std::set<std::string>> ListDeleted(std::string folder) override {
+    std::set<std::string> names;
+    for (std::string key, version;;) {
+      const std::string from_key = key.empty() ? "" : "key-marker=" + Escaped(key) + "&";
+      const std::string from_version =
+          version.empty() ? "" : "version-id-marker=" + Escaped(version) + "&";
+      const Response response =
+          co_await Send({.target = fmt::format("/{}?{}prefix={}&{}versions=", bucket_, from_key,
+                                               Escaped(prefix_ + folder + "/"), from_version)});
+      // The store keeps no versions, or these keys may not list them.
+      if (key.empty() && !MayPass(response) && response.status / 100 != 2) co_return names;
+      RequireSuccess(response, "list the versions of", UrlOf(folder));
+      const Xml page = ParseXml(response.body).get_child("ListVersionsResult", {});
+      for (const auto& [tag, item] : page) {
+        const std::string name = item.get("Key", "");
+        if (tag != "DeleteMarker" || !item.get("IsLatest", false)) continue;
+        if (name.starts_with(prefix_)) names.insert(name.substr(prefix_.size()));
+      }
+      if (!page.get("IsTruncated", false)) co_return names;
+      const auto next =
+          std::pair(page.get("NextKeyMarker", ""), page.get("NextVersionIdMarker", ""));
+      if (next == std::pair(key, version)) {
+        Fail(Fault::kIo, "cannot list {}: the answer is no listing", UrlOf(folder));
+      }
+      std::tie(key, version) = next;
+    }
+  }
+
   Task<> Delete(std::string name) override {
     const Response response = co_await Send({"DELETE", TargetOf(name)});
     if (ErrorCodeOf(response) != "NoSuchKey") RequireSuccess(response, "delete", UrlOf(name));

@@ -1,7 +1,6 @@
 #pragma once
 
-// Keeps `promote` from a site that may lack confirmed writes. See
-// cluster/members/records/awaited.h and mirror/loss/known_lack.h.
+// Keeps `promote` from a site that may lack confirmed writes. See mirror/loss/may_lack.h.
 
 #include "cli/operate/site.h"
 #include "mirror/sites/awaited_word.h"
@@ -12,16 +11,17 @@ namespace harbor {
 // addresses of sites that its settings do not name. Silence is no error, and tells nothing.
 Task<Word> SpreadWordFrom(Site& site, std::vector<std::vector<Address>> others);
 
-// Why a cluster with these logs may lack confirmed writes, by the latest word, or nothing.
-std::string WhyMayLackConfirmed(const Settings& own, const Word& word,
-                                std::span<const LogDescription> logs);
+// Why a cluster with these logs may lack confirmed writes, or nothing. `ids` are those of `logs`.
+std::string WhyMayLackConfirmed(const Settings& own, const Word& word, std::span<const LogId> ids,
+                                std::span<const LogDescription> logs,
+                                const std::map<LogId, KnownLack>& lacks);
 
 class AwaitedGuard {
  public:
   // Begins to ask, so that a disaster waits only once for sites that are gone.
   AwaitedGuard(Site& site, std::vector<LogId> ids, std::vector<LogDescription> logs, bool force);
 
-  // What a log is known to lack, or else as WhyMayLackConfirmed. Nothing with `force`.
+  // As WhyMayLackConfirmed. Nothing with `force`.
   Task<std::string> Look() const { return reason_.Get(); }
   Task<> RefuseUnlessAwaited() const;
 

@@ -33,7 +33,7 @@ Task<Branch> Record(Site& site, const BranchOrder& order) {
                                    .moment_ms = order.moment.date_ms,
                                    .port_offset = order.port_offset,
                                    .source_stamp = order.source_stamp},
-                                  settings.logs);
+                                  site.view().log_count());
   });
   co_return added.value();
 }
@@ -62,7 +62,7 @@ Task<> CreateLogs(Site& site, const Branch& branch) {
     MetaStore::Transaction create{.expect = {{SettingsKey(), view.RevisionOf(SettingsKey())},
                                              {lineage, view.RevisionOf(lineage)}}};
     const std::vector<NodeId> nodes = FirstOwners(view);
-    for (uint32_t parent = 0; parent < settings.logs; ++parent) {
+    for (uint32_t parent = 0; parent < view.log_count(); ++parent) {
       const LogId log = branch.LogFor(LogId{parent});
       const Owner first = FirstOwner(settings, nodes[parent % nodes.size()],
                                      Epoch{Raw(view.OwnerOf(log).epoch) + 1});
@@ -113,7 +113,7 @@ class CommandsDropper final : public BranchDropper {
  public:
   explicit CommandsDropper(Site& site) : site_(site) {}
 
-  const Settings& settings() const override { return site_.settings(); }
+  const View& view() const override { return site_.view(); }
   Task<> Update(std::function<void(Settings&)> change) override {
     co_await site_.Update(std::move(change));
   }
@@ -162,7 +162,7 @@ void RequireRoomForBranch(const Site& site) {
 
 Task<Branch> MakeBranch(Site& site, BranchOrder order) {
   co_await site.Refresh();
-  HARBOR_CHECK(order.moment.points.size() == site.settings().logs);
+  HARBOR_CHECK(order.moment.points.size() == site.view().log_count());
   if (const Branch* named = site.settings().branches.Named(order.name)) {
     const Branch earlier = *named;
     co_await (earlier.stage == Stage::kClosing ? DropBranch(site, earlier)
@@ -209,7 +209,7 @@ Task<> DropBranch(Site& site, Branch branch) {
 Task<std::vector<LogStatus>> LogsOfBranch(Site& site, Branch branch) {
   std::vector<LogStatus> held = co_await site.HeldLogs(Site::Held::kWithBranches);
   std::vector<LogStatus> logs;
-  for (uint32_t parent = 0; parent < site.settings().logs; ++parent) {
+  for (uint32_t parent = 0; parent < site.view().log_count(); ++parent) {
     logs.push_back({.id = branch.LogFor(LogId{parent}), .problem = "no node serves it"});
   }
   for (LogStatus& log : held) {

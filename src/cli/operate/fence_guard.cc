@@ -26,11 +26,11 @@ Task<FenceOutlook> FenceGuard::Ask(std::optional<Pact> claim) {
                                    report.error().what());
     co_return outlook;
   }
-  ledger_ = std::move(report->ledger);
+  ledger_ = report->ledger;
   outlook.obstacle = WhyNoGrant(own, ledger_);
   // It renews no more for a primary whose pact it has granted to an earlier run.
-  const bool is_granted = outlook.obstacle.empty() && ledger_.granted == ledger_.armed->number;
-  outlook.hears_primary = report->hears_primary && !is_granted;
+  outlook.hears_primary =
+      outlook.obstacle.empty() ? report->Renews(ledger_.armed->number) : report->hears_primary;
   if (claim && outlook.obstacle.empty() && ledger_.granted != claim->number) {
     outlook.obstacle = "the primary has just changed its pact";
   }
@@ -60,13 +60,19 @@ void FenceGuard::RequireFlags(const FenceOutlook& outlook) const {
        outlook.obstacle, change_.settings().name, change_.settings().name);
 }
 
-Task<FenceOutlook> FenceGuard::Close(bool keeps_cut) {
+Task<FenceOutlook> FenceGuard::RefuseUnlessFlagged() {
   FenceOutlook outlook = co_await Look();
   RequireFlags(outlook);
+  co_return outlook;
+}
+
+Task<FenceOutlook> FenceGuard::Close(bool keeps_cut, std::optional<FailoverPolicy> policy) {
+  FenceOutlook outlook = co_await RefuseUnlessFlagged();
   const std::optional<Pact> pact = outlook.is_fenced() ? ledger_.armed : std::nullopt;
   if (pact) outlook = co_await Ask(pact);
   RequireFlags(outlook);
-  role_events::Close close{.keeps_cut = keeps_cut, .may_be_unfenced = may_be_unfenced_};
+  role_events::Close close{
+      .keeps_cut = keeps_cut, .may_be_unfenced = may_be_unfenced_, .failover = policy};
   if (outlook.is_fenced()) close.granted_pact = pact->number;
   co_await change_.Commit(close);
   if (outlook.is_fenced()) leases_end_at_ = Now() + WaitAfterClosing(*pact);

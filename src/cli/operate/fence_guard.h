@@ -23,8 +23,13 @@ class FenceGuard {
 
   // Changes nothing. Gives the witness time to miss a primary that has only just gone.
   Task<FenceOutlook> Look();
+  // The same, but throws kRefused if a flag is needed.
+  Task<FenceOutlook> RefuseUnlessFlagged();
   // Takes a grant if it can, and commits Close. Throws kRefused before that, if a flag is needed.
-  Task<FenceOutlook> Close(bool keeps_cut);
+  Task<FenceOutlook> Close(bool keeps_cut, std::optional<FailoverPolicy> policy);
+  // These are of the granted pact.
+  Duration lease() const { return ledger_.armed.value().lease(); }
+  Instant leases_end_at() const { return leases_end_at_; }
   // Returns once no lease of the granted pact is left. Crown must follow under Close's signature.
   Task<> OutwaitLeases() const;
 

@@ -108,6 +108,7 @@ class Finder {
   void Take(const DirectorySnapshot& directory) {
     found_.pointer = Pointer{directory.self};
     found_.settings = directory.state.settings;
+    found_.family = directory.state.family.value_or(Splits::Children{});
     found_.grant = directory.state.grant;
     found_.has_returned = later_blocks_ && AccountsFor(directory, *later_blocks_);
     found_.mishaps = directory.state.mishaps;

@@ -35,7 +35,8 @@ Task<std::map<LogId, LogCopies>> FenceAndList(Network& network, const DirectoryS
 // What is left of one log.
 struct FoundDirectory {
   std::optional<Pointer> pointer;  // To the last directory that was in use, if one is left.
-  Settings settings;               // These four are from that directory.
+  Settings settings;               // These five are from that directory.
+  Splits::Children family;
   Grant grant;
   Mishaps mishaps;
   std::vector<Extent> unsealed;

@@ -19,10 +19,12 @@ class Requests {
     size_t bytes = 0;
   };
 
-  explicit Requests(const Site& site) : logs_(site.settings().logs) { HARBOR_CHECK(logs_ > 0); }
+  explicit Requests(const Site& site) : logs_(site.view().log_map()) {
+    HARBOR_CHECK(logs_.size() > 0);
+  }
 
   void Add(BytesView key, size_t bytes) {
-    const LogId log = LogOfSlot(SlotOf(key), logs_);
+    const LogId log = logs_.LogOf(SlotOf(key));
     const auto [open, is_first] = open_.try_emplace(log);
     if (is_first || all[open->second].bytes >= kFullRequestBytes) {
       open->second = all.size();
@@ -35,7 +37,7 @@ class Requests {
   std::vector<Request> all;
 
  private:
-  const uint32_t logs_;
+  const LogMap logs_;
   std::map<LogId, size_t> open_;
   size_t added_ = 0;
 };

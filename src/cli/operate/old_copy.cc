@@ -26,7 +26,7 @@ Task<> MakeOldCopy(Site& site, Reign source) {
 
 // By log. Those that it has lost hold nothing, and so do all if there is no such copy.
 Task<std::vector<LogDescription>> DescribeEarlierCopy(Site& site) {
-  std::vector<LogDescription> none(site.settings().logs);
+  std::vector<LogDescription> none(site.view().log_count());
   const Branch* earlier = site.settings().branches.Named(kOldCopyBranch);
   if (earlier == nullptr || earlier->stage != Branch::Stage::kFilling) co_return none;
   std::vector<LogDescription> copy = none;

@@ -102,7 +102,7 @@ Task<Rows> ReadPastKeyRows(Site& site, LogId log, LogPoint at, Bytes key) {
 
 Task<PastKey> ReadPastKey(Site& site, Bytes key, PastTime time) {
   if (site.settings().version == 0) co_await site.Refresh();
-  PastKey found{.log = LogOfSlot(SlotOf(key), site.settings().logs)};
+  PastKey found{.log = site.view().LogOf(SlotOf(key))};
   found.cut = co_await FindPastCut(site, time, found.log);
   auto layer = std::make_shared<RowMap>();
   for (auto& [row_key, value] : co_await ReadPastKeyRows(site, found.log, found.cut.point, key)) {

@@ -163,7 +163,7 @@ Task<PastMoment> FindPastMoment(Site& site, PastTime time) {
   if (!time.date_ms && !time.age) co_return co_await FindPresent(site);
   co_await RefreshFor(site, time);
   const auto ask = [&site](CutLog request) { return site.CallOwner(request, kCutCall); };
-  co_return co_await FindMomentAmong(site.settings().logs, ask, time);
+  co_return co_await FindMomentAmong(site.view().log_count(), ask, time);
 }
 
 Task<PastMoment> FindMomentAmong(uint32_t logs, AskForCut ask, PastTime time) {
@@ -184,7 +184,7 @@ Task<LogCut> FindPastCut(Site& site, PastTime time, LogId log) {
     return site.CallOwner(request, kBriefCall, 0s);
   };
   MomentSearch search(ask, log);
-  const Cuts found = co_await search.Run(site.settings().logs, time);
+  const Cuts found = co_await search.Run(site.view().log_count(), time);
   co_return found.cuts[std::ranges::find(found.logs, log) - found.logs.begin()];
 }
 

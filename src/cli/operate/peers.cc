@@ -17,19 +17,6 @@ namespace {
 // For a peer to hear from this cluster's nodes, which may have yet to get its authority.
 constexpr Duration kFollowWait = 3s;
 
-Task<Location> LocateAt(Network& link, const Peer& peer, LogId log) {
-  Gather<Location> answers;
-  for (const Address& address : peer.addresses) {
-    answers.Add(0, link.Call(PeerAt(peer.name, address), Locate{log}));
-  }
-  std::string problem = "it has no addresses";
-  while (auto answer = co_await answers.Next()) {
-    if (answer->result.ok()) co_return std::move(*answer->result);
-    problem = answer->result.error().what();
-  }
-  Fail(Fault::kUnreachable, "cannot reach peer {}: {}", peer.name, problem);
-}
-
 Task<SinkState> ProbeSink(Network& link, const Peer& peer, LogId log, const LogDescription& own) {
   for (const Instant give_up = Now() + Site::kPatience;; co_await Sleep(200ms)) {
     Result<SinkState> sink = co_await Try(ProbeOnce(link, peer, log, own));
@@ -96,6 +83,19 @@ Task<> FindObstacle(Site& site, const Peer& peer, std::string& first) {
 
 }  // namespace
 
+Task<Location> LocateAt(Network& link, const Peer& peer, LogId log) {
+  Gather<Location> answers;
+  for (const Address& address : peer.addresses) {
+    answers.Add(0, link.Call(PeerAt(peer.name, address), Locate{log}));
+  }
+  std::string problem = "it has no addresses";
+  while (auto answer = co_await answers.Next()) {
+    if (answer->result.ok()) co_return std::move(*answer->result);
+    problem = answer->result.error().what();
+  }
+  Fail(Fault::kUnreachable, "cannot reach peer {}: {}", peer.name, problem);
+}
+
 Task<SinkState> ProbeOnce(Network& link, const Peer& peer, LogId log, const LogDescription& own) {
   const Location location = co_await LocateAt(link, peer, log);
   CheckPeerIdentity(own.settings, peer, location);
@@ -109,7 +109,7 @@ Task<SinkState> ProbeOnce(Network& link, const Peer& peer, LogId log, const LogD
 Task<std::vector<LogDescription>> DescribeOwnLogs(Site& site) {
   if (!site.settings().role.Is<roles::Founding>()) co_return co_await site.DescribeLogs();
   const LogDescription empty{.settings = Transition(site.settings(), role_events::Insist{})};
-  co_return std::vector(site.settings().logs, empty);
+  co_return std::vector(site.view().log_count(), empty);
 }
 
 Task<ClusterId> CheckPeer(Site& site, Network& link, Peer peer, bool force) {

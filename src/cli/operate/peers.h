@@ -39,4 +39,7 @@ Task<> EnsurePeer(Site& source, Settings checked, Peer peer);
 // The keys that a copy was meant to get, if it goes back to where it parted from `theirs`.
 Filter FilterOfCopy(std::span<const LogDescription> ours, std::span<const LogDescription> theirs);
 
+// What the first of its addresses to answer says. Throws kUnreachable if none does.
+Task<Location> LocateAt(Network& link, const Peer& peer, LogId log);
+
 }  // namespace harbor

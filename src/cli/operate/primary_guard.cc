@@ -66,6 +66,12 @@ Task<LivePrimary> PrimaryGuard::Look(std::vector<LogId> logs) {
   }
 }
 
+Task<> PrimaryGuard::RefuseIfBackBy(Instant end, std::vector<LogId> logs) {
+  co_await SleepUntil(end - IsLeading::kPatience);
+  asked_at_ = Instant::min();
+  co_await RefuseBesidePrimary(std::move(logs));
+}
+
 Task<> PrimaryGuard::RefuseBesidePrimary(std::vector<LogId> logs) {
   const LivePrimary primary = co_await Look(std::move(logs));
   if (primary.name.empty()) co_return;

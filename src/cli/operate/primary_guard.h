@@ -17,6 +17,8 @@ class PrimaryGuard {
   Task<LivePrimary> Look(std::vector<LogId> logs);
   // Throws kRefused if it finds either, after opening a standby that the promotion has closed.
   Task<> RefuseBesidePrimary(std::vector<LogId> logs);
+  // The same, with a new look that ends at about that time if the primary is still silent.
+  Task<> RefuseIfBackBy(Instant end, std::vector<LogId> logs);
 
  private:
   Task<LivePrimary> AskOnce(std::vector<LogId>& unled);

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "cli/operate/awaited_guard.h"
+#include "cli/operate/failover_guard.h"
 #include "cli/operate/given_up.h"
 #include "cli/operate/one_moment.h"
 #include "cli/operate/peers.h"
@@ -99,7 +100,7 @@ Task<> Describe(Site& site, Logs& logs, bool needs_all, bool once_bound = true) 
 // Turns a plan for the logs of `planned` into the report on all.
 Task<Promotion> Report(Site& site, Promotion promotion, std::vector<LogId> planned,
                        const Logs& logs) {
-  std::vector<Promotion::Log> all(site.settings().logs, {.known = false});
+  std::vector<Promotion::Log> all(site.view().log_count(), {.known = false});
   for (size_t i = 0; i < planned.size(); ++i) {
     all[Raw(planned[i])] = promotion.logs[i];
   }
@@ -282,6 +283,12 @@ Task<uint64_t> GoBackToOneMoment(RoleChange& change, const Promotion& plan, Expo
   co_return exported;
 }
 
+// An operator who began a promotion has accepted its loss.
+std::optional<FailoverPolicy> PolicyToObey(const Settings& own, const PromoteOptions& options) {
+  if (!options.unattended || options.unattended == Unattended::kFinish) return std::nullopt;
+  return own.witness.value().failover;
+}
+
 // A founding cluster has no logs, so there is nothing to plan.
 Task<Promotion> Found(RoleChange& change, PromoteOptions options) {
   const roles::Founding founding = *change.settings().role.As<roles::Founding>();
@@ -292,7 +299,7 @@ Task<Promotion> Found(RoleChange& change, PromoteOptions options) {
   }
   const Settings& settings = change.settings();
   co_return Promotion{.reign = {settings.id, settings.era},
-                      .logs = std::vector<Promotion::Log>(settings.logs)};
+                      .logs = std::vector<Promotion::Log>(change.site().view().log_count())};
 }
 
 }  // namespace
@@ -307,18 +314,26 @@ void CheckPromotable(std::span<const LogDescription> logs) {
 Task<Promotion> Promote(Site& site, PromoteOptions options) {
   co_await site.RefreshToChange();
   RoleChange change(site);
+  co_return co_await Promote(change, options);
+}
+
+Task<Promotion> Promote(RoleChange& change, PromoteOptions options) {
+  Site& site = change.site();
   if (change.settings().role.Is<roles::Founding>()) co_return co_await Found(change, options);
   const bool consistent = options.consistent != nullptr;
   const bool was_cut = ChosenCut(change.settings()) != 0;
-  // A log that does not answer may be about to drop its entries.
-  const bool needs_all = consistent || was_cut || IsGoingBack(change);
+  const std::optional<FailoverPolicy> policy = PolicyToObey(change.settings(), options);
+  const bool is_forecast = options.unattended == Unattended::kForecast;
+  // A log that does not answer may be about to drop its entries, or lack too many.
+  const bool needs_all = consistent || was_cut || IsGoingBack(change) || policy;
   Logs logs;
-  for (uint32_t log = 0; log < site.settings().logs; ++log) {
+  for (uint32_t log = 0; log < site.view().log_count(); ++log) {
     logs.ids.push_back(LogId{log});
   }
   // Below full width a standby's logs bind no settings, though its nodes still change those.
-  co_await Describe(site, logs, needs_all,
-                    /*once_bound=*/!options.dry_run || !change.settings().TakesEntries());
+  co_await Describe(
+      site, logs, needs_all,
+      /*once_bound=*/!(options.dry_run || is_forecast) || !change.settings().TakesEntries());
   if (change.settings().TakesWrites()) {
     Promotion done = co_await Plan(change, logs, false);
     done.was_primary = true;
@@ -329,10 +344,15 @@ Task<Promotion> Promote(Site& site, PromoteOptions options) {
   co_await CheckLogs(change, logs, consistent);
   Promotion plan = co_await Plan(change, logs, consistent);
   if (consistent && !IsGoingBack(change)) co_await RehearseCut(site, plan);
-  PrimaryGuard guard(change, options.force);
+  if (policy) {
+    RequireWithinPolicy(*policy, logs.open, kLeaseLength + (is_forecast ? kTimeToClose : 0s));
+  }
+  // A forecast asks what would happen without the primary.
+  const bool ignores_primary = options.force || is_forecast;
+  PrimaryGuard guard(change, ignores_primary);
   // A run that has chosen a cut has passed it, and may have gone back since.
   const AwaitedGuard awaited(site, logs.ids, logs.open, options.force || was_cut);
-  FenceGuard fence(change, options.force, options.unfenced);
+  FenceGuard fence(change, ignores_primary, options.unfenced);
   if (options.dry_run) {
     plan.live_primary = (co_await guard.Look(logs.Askers())).name;
     plan.may_lack = co_await awaited.Look();
@@ -341,14 +361,23 @@ Task<Promotion> Promote(Site& site, PromoteOptions options) {
   }
   co_await guard.RefuseBesidePrimary(logs.Askers());
   co_await awaited.RefuseUnlessAwaited();
+  if (is_forecast || options.unattended == Unattended::kReport) {
+    co_await fence.RefuseUnlessFlagged();
+    if (is_forecast) co_return {};
+    RequireWithinPolicy(*policy, co_await site.DescribeLogs(), kLeaseLength);
+    co_await guard.RefuseIfBackBy(Now() + kLeaseLength, logs.Askers());
+    co_return {};
+  }
 
   // This closes the sinks and stops any earlier command, so each log's end, and the era, are final.
-  const FenceOutlook outlook = co_await fence.Close(/*keeps_cut=*/consistent);
+  const FenceOutlook outlook = co_await fence.Close(/*keeps_cut=*/consistent, policy);
   co_await Describe(site, logs, needs_all);
   co_await CheckLogs(change, logs, consistent);
   const std::vector<LogId> planned = logs.ids;
   plan = co_await Plan(change, logs, consistent);
   plan.fence = outlook;
+  if (policy) RequireWithinPolicy(*policy, logs.open, fence.lease());
+  if (options.unattended) co_await guard.RefuseIfBackBy(fence.leases_end_at(), logs.Askers());
   co_await fence.OutwaitLeases();
   if (consistent) {
     co_await guard.RefuseBesidePrimary(logs.Askers());
@@ -366,6 +395,7 @@ Task<Promotion> Promote(Site& site, PromoteOptions options) {
     // A primary that this cluster has only heard of may lack what this one holds.
     if (!HoldLatestReign(described)) settings.awaited.reset();
   });
+  if (options.unattended) co_return {};
   plan.reign = change.settings().followed;
   co_await Describe(site, logs, needs_all);
   co_return co_await Report(site, std::move(plan), planned, logs);

@@ -2,14 +2,16 @@
 
 #include "cli/operate/fence_guard.h"
 #include "cli/operate/going_back.h"
+#include "node/fencing/unattended.h"
 
 namespace harbor {
 
 struct PromoteOptions {
   bool dry_run = false;
-  Export* consistent = nullptr;  // If set, first go back to one moment across all logs.
-  bool force = false;            // Even beside a healthy primary, or if it was not awaited.
-  bool unfenced = false;         // Even if the witness gives no grant.
+  Export* consistent = nullptr;          // If set, first go back to one moment across all logs.
+  bool force = false;                    // Even beside a healthy primary, or if it was not awaited.
+  bool unfenced = false;                 // Even if the witness gives no grant.
+  std::optional<Unattended> unattended;  // With none of the above. Nothing is reported then.
 };
 
 struct Promotion {
@@ -39,6 +41,8 @@ struct Promotion {
 // Throws kRefused while a healthy primary answers for every log, or if a witness cannot fence it.
 // Safe to run again after a crash at any step, and beside any other command.
 Task<Promotion> Promote(Site& site, PromoteOptions options);
+// The same, for a site that has just been refreshed.
+Task<Promotion> Promote(RoleChange& change, PromoteOptions options);
 
 // Throws kRefused unless every log is a whole copy, of one history, that can take writes.
 void CheckPromotable(std::span<const LogDescription> logs);

@@ -28,7 +28,7 @@ void CheckPair(const Site& site, const Site& primary) {
   if (!primary.settings().TakesWrites()) {
     Fail(Fault::kRefused, "{} is not a primary", primary.name());
   }
-  if (site.settings().logs != primary.settings().logs) {
+  if (site.view().log_map() != primary.view().log_map()) {
     Fail(Fault::kRefused, "the clusters have different numbers of logs");
   }
   RequireLevel(site.settings(), primary.settings().level);

@@ -50,7 +50,7 @@ class LogReplay {
       : primary_(primary), log_(log), writes_(log.writes), borrowers_(writes_.size()) {
     for (size_t i = 0; i < writes_.size(); ++i) {
       for (const Bytes& key : KeysOf(writes_[i].effects)) {
-        if (LogOfSlot(SlotOf(key), primary.settings().logs) != log.id) {
+        if (primary.view().LogOf(SlotOf(key)) != log.id) {
           Fail(Fault::kRefused,
                "line {} has a key that is not in log {} of {}, so it is another cluster's",
                writes_[i].lines.front(), Raw(log.id), primary.name());

@@ -16,7 +16,7 @@ constexpr uint32_t kLogsAsked = 4;
 
 Task<> AskForLivePrimary(Site& site, LivePrimary& live) {
   Gather<LivePrimary> answers;
-  const uint32_t logs = site.settings().logs;
+  const uint32_t logs = site.view().log_count();
   for (uint32_t log = 0; log < logs; log += std::max(logs / kLogsAsked, 1U)) {
     answers.Add(0, site.CallOwner(NameLivePrimary{LogId{log}}));
   }

@@ -102,9 +102,9 @@ Task<> Site::UntilOwnerChanges(LogId log, Epoch epoch) {
 }
 
 void Site::RequireLog(LogId log) const {
-  if (Raw(log) >= view_.settings.logs && view_.OwnerOf(log).epoch == Epoch{}) {
+  if (Raw(log) >= view_.log_count() && view_.OwnerOf(log).epoch == Epoch{}) {
     Fail(Fault::kInvalid, "there is no log {}: {} has logs 0 to {}", Raw(log), name_,
-         view_.settings.logs - 1);
+         view_.log_count() - 1);
   }
 }
 

@@ -77,7 +77,7 @@ class Site {
                                            size_t parallel = kParallel) {
     const auto start = [&work](size_t log) { return work(static_cast<LogId>(log)); };
     std::vector<ValueOf<T>> values;
-    for (auto& outcome : co_await ForEach<T>(settings().logs, parallel, start)) {
+    for (auto& outcome : co_await ForEach<T>(view().log_count(), parallel, start)) {
       values.push_back(std::move(*outcome));
     }
     co_return values;

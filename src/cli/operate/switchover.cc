@@ -209,7 +209,7 @@ Task<Duration> Switchover(Site& from, Site& to) {
   co_await from.RefreshToChange();
   co_await to.RefreshToChange();
   if (from.settings().id == to.settings().id) Fail(Fault::kRefused, "these are the same cluster");
-  if (from.settings().logs != to.settings().logs) {
+  if (from.view().log_map() != to.view().log_map()) {
     Fail(Fault::kRefused, "the clusters have different numbers of logs");
   }
   RoleChange change(from);

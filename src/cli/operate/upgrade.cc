@@ -35,8 +35,8 @@ Task<std::optional<std::vector<Peer>>> Neighbours(Site& site) {
     return site.CallOwner(DescribeLog{static_cast<LogId>(log)}, {}, kLogPatience);
   };
   bool has_answer = false;
-  for (auto& log :
-       co_await ForEach<LogDescription>(std::min(own.logs, kLogsAsked), kLogsAsked, describe)) {
+  for (auto& log : co_await ForEach<LogDescription>(std::min(site.view().log_count(), kLogsAsked),
+                                                    kLogsAsked, describe)) {
     has_answer |= log.ok();
     if (!log.ok() || log->origin.addresses.empty()) continue;
     if (std::ranges::count(all, log->origin.name, &Peer::name) == 0) {

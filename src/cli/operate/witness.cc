@@ -1,6 +1,7 @@
 #include "cli/operate/witness.h"
 
 #include "cli/operate/awaited_guard.h"
+#include "cli/operate/failover_guard.h"
 #include "cli/operate/first_answer.h"
 #include "cli/operate/recorded_change.h"
 #include "cluster/members/records/levels.h"
@@ -26,6 +27,23 @@ std::vector<std::string> PeersThatMayLead(Site& site) {
   return names;
 }
 
+FailoverPolicy PolicyAfter(FailoverPolicy policy, const WitnessChange& change) {
+  policy.mode = change.mode.value_or(policy.mode);
+  if (change.max_loss) {
+    if (*change.max_loss < kLeastMaxLoss) {
+      Fail(Fault::kInvalid,
+           "--max-loss must be at least {}s, since it includes the time to notice a disaster and "
+           "to fence the primary",
+           kLeastMaxLoss / 1s);
+    }
+    policy.max_loss_ms = *change.max_loss / 1ms;
+  }
+  if (policy.mode != FailoverPolicy::Mode::kManual && policy.max_loss_ms == 0) {
+    Fail(Fault::kInvalid, "say how much a failover may lose, as with --max-loss 30s");
+  }
+  return policy;
+}
+
 Task<> AwaitKnown(Site& site) {
   co_await SpreadWordFrom(site, {});
   co_await site.DescribeLogs();
@@ -48,7 +66,8 @@ Task<bool> HasStoredWitness(Site& site, std::string name) {
 }  // namespace
 
 Task<> EndAnyPact(Site& site) {
-  if (!site.settings().pact) co_return;
+  // A primary that has just started may have a pact that it has forgotten.
+  if (!site.settings().witness) co_return;
   const auto left = co_await Try(FirstAnswer(site, LeavePact{}, kLeaveCall));
   if (!left.ok()) {
     Fail(Fault::kUnavailable,
@@ -75,6 +94,7 @@ WitnessEntry WitnessAfter(Site& site, const WitnessChange& change) {
   WitnessEntry entry = own.witness.value_or(WitnessEntry{});
   if (!change.name.empty()) entry.name = change.name;
   if (!change.address.empty()) entry.address = change.address;
+  entry.failover = PolicyAfter(entry.failover, change);
   if (entry.name == own.name || own.FindPeer(entry.name) != nullptr) {
     Fail(Fault::kInvalid, "{} is a cluster; give the witness another name", entry.name);
   }
@@ -93,6 +113,7 @@ WitnessEntry WitnessAfter(Site& site, const WitnessChange& change) {
 Task<std::vector<std::string>> SetWitness(Site& site, WitnessChange change) {
   co_await site.RefreshToChange();
   const WitnessEntry entry = WitnessAfter(site, change);
+  if (site.settings().witness != entry) co_await EndAnyPact(site);
   const auto set = [&entry](Settings& settings) {
     RequirePrimary(settings);
     settings.witness = entry;
@@ -111,11 +132,12 @@ Task<bool> RemoveWitness(Site& site, bool force) {
   co_await site.RefreshToChange();
   RequirePrimary(site.settings());
   if (!site.settings().witness) Fail(Fault::kNotFound, "{} has no witness", site.name());
+  if (!force) co_await EndAnyPact(site);
   const bool breaks_pact = force && !(co_await Try(EndAnyPact(site))).ok();
   const auto remove = [breaks_pact](Settings& settings) {
     RequirePrimary(settings);
+    if (breaks_pact) BreakPact(settings);
     settings.witness.reset();
-    if (breaks_pact) settings.pact.reset();
   };
   const ChangeWords words{"the removal of the witness", "To undo it, run `harbor witness add`"};
   co_await RecordAndAwait(site, words, remove, [&](const Settings&) { return AwaitKnown(site); });

@@ -17,6 +17,8 @@ struct WitnessChange {
   std::string name;
   Address address;
   std::string heir;
+  std::optional<FailoverPolicy::Mode> mode;
+  std::optional<Duration> max_loss;
 };
 
 // The entry that SetWitness would record. Throws kRefused or kInvalid.

@@ -30,7 +30,7 @@ class AcceptLossVerb : public Verb {
     if (logs.empty()) Fail(Fault::kUnavailable, "no node that holds a log answers; start them");
     if (request_.log) admin.site().RequireLog(LogId{*request_.log});
     const std::set<LogId> waiting = request_.log ? std::set<LogId>{} : WaitingForLostStreams(logs);
-    const std::set<uint32_t> unsettled = Unsettled(logs, admin.view().settings.logs);
+    const std::set<uint32_t> unsettled = Unsettled(logs, admin.view().log_count());
     std::erase_if(logs, [this](const LogStatus& log) {
       return !(log.has_lost || IsUnfilled(log)) || (request_.log && *request_.log != Raw(log.id));
     });

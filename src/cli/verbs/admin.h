@@ -56,7 +56,7 @@ class Admin {
       request.log = static_cast<LogId>(log);
       return CallOwner(request, options, patience);
     };
-    co_return co_await ForEach<typename Request::Reply>(label, view().settings.logs, call);
+    co_return co_await ForEach<typename Request::Reply>(label, view().log_count(), call);
   }
 
   // Runs start(0) to start(count - 1), `parallel` at a time, showing progress under `label` unless

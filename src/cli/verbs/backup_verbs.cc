@@ -283,6 +283,7 @@ class BackupVerify : public BackupVerb {
     std::set<std::string> problems = Watch(VerifyBackup(*store, contents, range, progress()));
     const Overview overview(*store, contents);
     if (!overview.restorable()) problems.insert(overview.problem());
+    if (const auto deleted = Watch(FindDeletedRound(*store, contents))) problems.insert(*deleted);
     if (path_) {
       Admin admin(*path_);
       if (const auto lost = admin.Run(FindLostRounds(admin.site(), *store, range)))

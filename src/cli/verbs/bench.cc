@@ -84,8 +84,13 @@ class Bench : public Verb {
         ->default_str("")
         ->check(InRange<double>(1, 1e15));
     app.add_option("--workload", workload_, "What to write")->check(CLI::IsMember(kWorkloads));
-    app.add_option("--read", read_, "Write nothing; read keys at random from these records")
-        ->default_str("");
+    auto* read =
+        app.add_option("--read", read_, "Write nothing; read keys at random from these records")
+            ->default_str("");
+    app.add_option("--read-percent", options_.read_percent,
+                   "Add so many reads for each hundred writes, of keys that this run wrote")
+        ->check(InRange<double>(0, 1e6))
+        ->excludes(read);
     app.add_option("--value-bytes", plan.value_bytes, "The size of an incompressible blob")
         ->check(InRange(size_t{8}, kMaxValueBytes));
     app.add_option("--hot-percent", plan.hot_percent, "Writes that go to hot keys, not new ones")
@@ -133,6 +138,11 @@ class Bench : public Verb {
     app.add_option("--lag", probe_, "How to learn what the peer holds; auto is for Harbor only")
         ->check(CLI::IsMember(kProbes));
     app.add_option("--peer", peer_, "Harbor's peer; by default the file's first, or dr");
+    auto* exposure = app.add_option("--exposure", standby_config_,
+                                    "Ask the standby with this TOML file when it held each write");
+    app.add_option("--exposure-password-file", standby_password_file_,
+                   "The user's password there, if it differs")
+        ->needs(exposure);
     AddTime(app, "--probe-ms", options_.probe.interval, 1ms, "The longest time between probes")
         ->check(InRange<double>(1, 1000));
     AddTime(app, "--drain-seconds", options_.drain, 1s,
@@ -175,10 +185,21 @@ class Bench : public Verb {
     }
     if (servers_.empty())
       Fail(Fault::kInvalid, "name a server, with -c FILE or --server HOST:PORT");
-    return load::Router(servers_,
-                        {.tls = authority_.empty() ? nullptr : load::TrustAuthority(authority_),
-                         .user = user_,
-                         .password = ClientPassword(password_file_)});
+    return load::Router(servers_, CredentialsOf(authority_, password_file_));
+  }
+
+  load::Credentials CredentialsOf(const std::string& authority,
+                                  const std::string& password_file) const {
+    return {.tls = authority.empty() ? nullptr : load::TrustAuthority(authority),
+            .user = user_,
+            .password = ClientPassword(password_file)};
+  }
+
+  load::Standby FindStandby() const {
+    const Config config = LoadConfig(standby_config_);
+    return {
+        ClientAddresses(config),
+        CredentialsOf(ClientAuthority(config), standby_password_file_.value_or(password_file_))};
   }
 
   void ChooseWorkload() {
@@ -195,6 +216,12 @@ class Bench : public Verb {
     // A load with an end of its own takes as long as it needs.
     if ((opens || options_.requests != UINT64_MAX) && seconds_->empty())
       options_.length = 24h * 365;
+    if (options_.read_percent == 0) return;
+    if (opens) Fail(Fault::kInvalid, "--read-percent is not for the workload accounts");
+    if (plan.KeysExpire() && plan.ttl_seconds * 1s <= options_.length + options_.drain) {
+      Fail(Fault::kInvalid,
+           "--read-percent needs keys that outlast the run; raise --ttl-seconds or give --seconds");
+    }
   }
 
   int Offer() {
@@ -204,6 +231,7 @@ class Bench : public Verb {
       Fail(Fault::kInvalid, "cannot write {}: {}", record_, std::strerror(errno));
     }
     if (!read_.empty()) options_.reads = load::LoadRecords(read_);
+    if (!standby_config_.empty()) options_.standby = FindStandby();
     load::Router router = Connect();
     if (start_at_) options_.start_at = load::FromSeconds(*start_at_);
     // Clients that start together must agree on the seed.
@@ -247,7 +275,8 @@ class Bench : public Verb {
   CLI::Option* seconds_ = nullptr;
   load::Control control_;
   load::Window window_;
-  std::string config_, authority_, user_, password_file_, peer_, record_;
+  std::string config_, authority_, user_, password_file_, peer_, record_, standby_config_;
+  std::optional<std::string> standby_password_file_;
   std::string workload_ = "payments";
   std::string probe_ = "auto";
   std::vector<std::string> servers_, read_, check_, report_;

@@ -110,8 +110,8 @@ class ExportVerb : public Verb {
   // The first failure ends all logs' work, since it may have left a key unfinished.
   Task<> WriteLogs(Site& site, Branch branch, rdb::FileWriter& file, Progress& progress) {
     Gather<> running;
-    for (uint32_t log = 0; log < site.settings().logs || running.pending() > 0;) {
-      for (; log < site.settings().logs && running.pending() < kLogsAtOnce; ++log) {
+    for (uint32_t log = 0; log < site.view().log_count() || running.pending() > 0;) {
+      for (; log < site.view().log_count() && running.pending() < kLogsAtOnce; ++log) {
         running.Add(log, WriteLog(site, branch, LogId{log}, file, progress));
       }
       if (auto finished = co_await running.Next()) *finished->result;

@@ -26,7 +26,7 @@ class Outage : public Verb {
     const int64_t at_most_ms = ParseDuration(at_most_) / 1ms;
     Admin admin(path_);
     admin.Run(admin.Refresh());
-    const std::vector<LogId> logs = Logs(admin.view().settings);
+    const std::vector<LogId> logs = Logs(admin.view());
     // A node of 0.4.1 would only say that it does not know the request.
     RequireLevel(admin.view().settings, FormatLevel::kContinuity);
     const auto bound = [&](size_t i) {
@@ -49,7 +49,8 @@ class Outage : public Verb {
   }
 
  private:
-  std::vector<LogId> Logs(const Settings& settings) const {
+  std::vector<LogId> Logs(const View& view) const {
+    const Settings& settings = view.settings;
     const Branch* branch = branch_ ? settings.branches.Named(*branch_) : nullptr;
     if (branch_ && branch == nullptr) {
       Fail(Fault::kNotFound, "{} has no branch named {}", settings.name, *branch_);
@@ -57,8 +58,8 @@ class Outage : public Verb {
     if (!branch_ && !settings.TakesWrites()) {
       Fail(Fault::kRefused, "{} is not the primary, and only that bounds an outage", settings.name);
     }
-    std::vector<LogId> logs(settings.logs);
-    for (uint32_t log = 0; log < settings.logs; ++log) {
+    std::vector<LogId> logs(view.log_count());
+    for (uint32_t log = 0; log < view.log_count(); ++log) {
       logs[log] = branch != nullptr ? branch->LogFor(LogId{log}) : LogId{log};
     }
     return logs;

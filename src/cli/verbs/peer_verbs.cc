@@ -82,7 +82,7 @@ Task<> WaitForFirstCopy(Admin& admin, std::string name) {
       sent += peer->second.bytes_sent;
     }
     if (std::exchange(sent_before, sent) != sent) moved_at = Now();
-    const uint32_t logs = admin.view().settings.logs;
+    const uint32_t logs = admin.view().log_count();
     if (mirrored.size() == logs) co_return;
     if (admin.view().settings.role.Is<roles::Deposed>()) {
       Fail(Fault::kUnavailable,

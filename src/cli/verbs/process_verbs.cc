@@ -6,6 +6,7 @@
 #include "cli/local/clock_skew.h"
 #include "cli/local/process.h"
 #include "cli/operate/recover.h"
+#include "cli/operate/unattended.h"
 #include "cli/verbs/admin.h"
 #include "cli/verbs/verb.h"
 #include "front/server/etcd_member.h"
@@ -33,10 +34,12 @@ class NodeVerb : public Verb {
     AsioLoop& loop = MainLoop();
     std::optional<ClockSkew> skew;
     if (!skew_file_.empty()) skew.emplace(loop, skew_file_);
-    RunNode(loop, config, name_,
-            [&config](Network& network, MetaStore& meta, std::vector<Member> nodes) {
-              return RecoverAsDeputy(network, meta, config.core.initial, std::move(nodes));
-            });
+    RunNode(
+        loop, config, name_,
+        [&config](Network& network, MetaStore& meta, std::vector<Member> nodes) {
+          return RecoverAsDeputy(network, meta, config.core.initial, std::move(nodes));
+        },
+        PromoteAsDeputy);
     return kExitSuccess;
   }
 

@@ -75,7 +75,7 @@ Task<Missing> Survey(Admin& admin) {
   std::string problem;
   for (const LogStatus& log : *held) {
     if (!log.problem.empty()) problem = fmt::format(" ({})", log.problem);
-    if (IsLandingStream(log.id)) continue;  // It is not among `settings.logs`, and ships nothing.
+    if (IsLandingStream(log.id)) continue;  // It is not among those counted, and ships nothing.
     if (!log.open || admin.view().OwnerOf(log.id).epoch != log.epoch) continue;
     open.insert(log.id);
     if (settings.TakesWrites() && !log.writable) {
@@ -83,9 +83,9 @@ Task<Missing> Survey(Admin& admin) {
     }
     if (missing.for_mirroring.empty()) missing.for_mirroring = MissingForMirroring(settings, log);
   }
-  if (open.size() < settings.logs) {
+  if (open.size() < admin.view().log_count()) {
     missing.for_serving =
-        fmt::format("{} logs of {}{}", settings.logs - open.size(), cluster, problem);
+        fmt::format("{} logs of {}{}", admin.view().log_count() - open.size(), cluster, problem);
   }
   co_return missing;
 }

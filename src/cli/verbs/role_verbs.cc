@@ -7,11 +7,15 @@
 #include "cli/operate/rejoin.h"
 #include "cli/operate/rivals.h"
 #include "cli/operate/switchover.h"
+#include "cli/operate/users.h"
 #include "cli/verbs/export_file.h"
 #include "cli/verbs/filtered_copy.h"
 #include "cli/verbs/filtered_trust.h"
 #include "cli/verbs/other_cluster.h"
+#include "front/config/recorded_users.h"
 #include "front/config/tls_folder.h"
+#include "front/status/cores_report.h"
+#include "front/status/user_advice.h"
 #include "front/status/words.h"
 
 namespace harbor {
@@ -70,10 +74,11 @@ class PromoteVerb : public Verb {
       progress.Show("waiting for every log");
       promotion = admin.Run(Promote(admin.site(), {dry_run_, out, force_, unfenced_}));
     }
+    if (dry_run_) cores_ = ReportCores(admin.site().view());
     // An interrupted run may have exported and dropped them.
     if (file) promotion.exported = file->size();
     json_ ? PrintJson(promotion) : Print(config.name(), promotion);
-    if (!json_ && !dry_run_ && !promotion.was_primary) PrintConfirmingUsers(config);
+    if (!json_ && !dry_run_ && !promotion.was_primary) PrintConfirmingUsers(admin);
     FailForUnreadableLogs(promotion);
     return kExitSuccess;
   }
@@ -89,9 +94,10 @@ class PromoteVerb : public Verb {
     std::ignore = std::fflush(stdout);
   }
 
-  void PrintConfirmingUsers(const Config& config) const {
+  void PrintConfirmingUsers(const Admin& admin) const {
     std::vector<std::string> names;
-    for (const User& user : config.clients.users) {
+    for (const User& user :
+         WithRecords(admin.config().clients.users, UsersOf(admin.view().settings))) {
       if (user.confirms) names.push_back(user.name);
     }
     if (names.empty()) return;
@@ -128,6 +134,7 @@ class PromoteVerb : public Verb {
                                   {"filtered", !promotion.filter.prefixes.empty()},
                                   {"exported", promotion.exported}};
     report["fenced"] = promotion.fence.is_fenced();
+    if (cores_) report["has_cores"] = cores_->HasCores();
     if (rival_) report["deposes"] = rival_->name;
     for (size_t id = 0; id < promotion.logs.size(); ++id) {
       const Promotion::Log& log = promotion.logs[id];
@@ -201,6 +208,7 @@ class PromoteVerb : public Verb {
     }
     PrintFence(promotion.fence);
     if (dry_run_) {
+      if (cores_) fmt::print("This cluster's cores are {}.\n", CoresText(*cores_));
       fmt::print("Nothing was changed.\n");
       return;
     }
@@ -216,6 +224,7 @@ class PromoteVerb : public Verb {
   std::string path_;
   std::string export_path_;
   bool json_ = false;
+  std::optional<Forecast> cores_;  // Of a dry run.
   bool dry_run_ = false;
   bool consistent_ = false;
   bool yes_ = false;
@@ -235,6 +244,20 @@ void NameResumedPeers(const Settings& before, const Settings& now) {
   }
 }
 
+// This also hands it any change that it has missed.
+void NameUsersThatDiffer(Admin& from, const std::string& heir) {
+  from.Run(from.Refresh());
+  const Settings& own = from.view().settings;
+  const bool has_users = own.users || !from.config().clients.users.empty();
+  if (!has_users || own.level < FormatLevel::kContinuity) return;
+  auto sites = from.Run(Try(CompareUsers(from.site())));
+  if (!sites.ok()) return;
+  std::erase_if(*sites, [&](const UserComparison& other) { return other.site != heir; });
+  for (const Advice& advice : AdviseOnUsers(*sites)) {
+    fmt::print(stderr, "{}\n", advice.problem);
+  }
+}
+
 class SwitchoverVerb : public Verb {
  public:
   void Declare(CLI::App& app) override {
@@ -248,6 +271,7 @@ class SwitchoverVerb : public Verb {
     const auto to = to_.Open(admin.config());
     admin.Run(to->site().Refresh());
     const Settings heir_before = to->site().settings();
+    NameUsersThatDiffer(admin, to_.name());
     int64_t paused_ms = 0;
     {
       Progress progress("switchover");

@@ -1,8 +1,11 @@
-// The verbs that change the users in a cluster's file. Nodes notice the change themselves.
+// The verbs that change users: at every site that may lead, or only in one cluster's file.
 
+#include "cli/operate/users.h"
+#include "cli/verbs/admin.h"
 #include "cli/verbs/setup.h"
 #include "core/system/posix_disk.h"
 #include "front/config/print.h"
+#include "front/config/recorded_users.h"
 #include "front/config/units.h"
 
 namespace harbor {
@@ -46,33 +49,83 @@ std::string HashOfPasswordIn(const std::string& file) {
   return HashPassword(ReadPassword(file));
 }
 
+bool HasPasswordIn(const std::string& file, const User& user) {
+  return std::filesystem::exists(file) && PasswordMatches(ReadPassword(file), user.password_hash);
+}
+
 class UserVerb : public Verb {
  public:
   void Declare(CLI::App& app) override {
     AddConfigOption(app, path_);
     app.add_option("name", name_, "The user's name")->required();
+    app.add_flag("--file", only_file_,
+                 "Change only the file, as for a cluster that has not started. A user that the "
+                 "cluster has recorded overrides it");
+  }
+
+  int Run() override {
+    only_file_ ? EditFile() : Record();
+    return kExitSuccess;
   }
 
  protected:
+  // Yields the user as it is to be, or none, given those in force.
+  virtual std::optional<User> Change(const std::vector<User>& users) = 0;
+  virtual std::string_view done() const = 0;
+
   User Existing(const std::vector<User>& users) const {
     const User* user = FindUser(users, name_);
     if (user == nullptr) Fail(Fault::kNotFound, "{} has no user named '{}'", path_, name_);
     return *user;
   }
 
-  // `change` is given the users and the text of the file, and yields its new text.
-  int Edit(std::string_view done,
-           const std::function<std::string(const std::vector<User>&, std::string)>& change) const {
-    EditConfig(path_, [&](const Config& config, std::string text) {
-      return change(config.clients.users, std::move(text));
-    });
-    fmt::print("{} the user {}. Each node follows once its copy of {} has the change.\n", done,
-               name_, path_);
-    return kExitSuccess;
-  }
-
   std::string path_;
   std::string name_;
+  bool only_file_ = false;
+  bool was_removed_ = false;  // By the cluster's records.
+
+ private:
+  void EditFile() {
+    EditConfig(path_, [&](const Config& config, const std::string& text) {
+      const std::optional<User> user = Change(config.clients.users);
+      const std::string entry = user ? UserText(*user) : "";
+      const bool is_new = FindUser(config.clients.users, name_) == nullptr;
+      return is_new ? text + entry : ReplaceEntry(text, "users", name_, entry);
+    });
+    fmt::print("{} the user {}. Each node follows once its copy of {} has the change.\n", done(),
+               name_, path_);
+  }
+
+  void Record() {
+    Admin admin(path_);
+    const Result<> refreshed = admin.Run(Try(admin.Refresh()));
+    if (!refreshed.ok()) {
+      Fail(refreshed.error().fault(),
+           "{}\nNothing was changed. If the cluster has not started yet, add --file",
+           refreshed.error().what());
+    }
+    // No user is recorded below that level, so the file is all there is.
+    if (admin.view().settings.level < FormatLevel::kContinuity) {
+      EditFile();
+      fmt::print("Until `harbor upgrade finalize`, each site has its own users.\n");
+      return;
+    }
+    const auto change = [&](const UserRecords& records) -> std::optional<UserAccount> {
+      was_removed_ = records.contains(name_) && !records.at(name_).account;
+      const std::optional<User> user = Change(WithRecords(admin.config().clients.users, records));
+      return user ? std::optional(AccountOf(*user)) : std::nullopt;
+    };
+    auto [sites, unconfirmed] = admin.Run(ChangeUser(admin.site(), name_, change));
+    sites.insert(sites.begin(), admin.config().name());
+    fmt::print("{} the user {} at {}.\n", done(), name_, fmt::join(sites, " and "));
+    std::ignore = std::fflush(stdout);
+    for (const auto& [site, reason] : unconfirmed) {
+      fmt::print(stderr,
+                 "{} has not confirmed that: {}. It follows by itself once it can, and if it is "
+                 "promoted before then, it has the user as before.\n",
+                 site, reason);
+    }
+  }
 };
 
 class UserAdd : public UserVerb {
@@ -85,21 +138,24 @@ class UserAdd : public UserVerb {
     AddFollowOption(app, follows_);
   }
 
-  int Run() override {
+ private:
+  std::optional<User> Change(const std::vector<User>& users) override {
     User user{.name = ParseName(name_),
               .access = ParseAccess(access_),
               .confirms = confirms_.value_or(false)};
     user.follows = follows_.value_or(user.access == Access::kReadWrite);
-    return Edit("Added", [&](const std::vector<User>& users, const std::string& text) {
-      if (FindUser(users, name_) != nullptr) {
-        Fail(Fault::kRefused, "{} has the user '{}'; 'harbor user set' changes it", path_, name_);
-      }
+    const User* known = FindUser(users, name_);
+    if (known == nullptr) {
       user.password_hash = HashOfPasswordIn(password_file_);
-      return text + UserText(user);
-    });
+      return user;
+    }
+    // The same command may be run again, or at the other site.
+    user.password_hash = known->password_hash;
+    if (!only_file_ && user == *known && HasPasswordIn(password_file_, user)) return user;
+    Fail(Fault::kRefused, "{} has the user '{}'; 'harbor user set' changes it", path_, name_);
   }
+  std::string_view done() const override { return "Added"; }
 
- private:
   std::string access_;
   std::string password_file_;
   std::optional<bool> confirms_;
@@ -116,23 +172,25 @@ class UserSet : public UserVerb {
     AddFollowOption(app, follows_);
   }
 
-  int Run() override {
-    if (access_.empty() && password_file_.empty() && !confirms_ && !follows_) {
+ private:
+  std::optional<User> Change(const std::vector<User>& users) override {
+    if (only_file_ && access_.empty() && password_file_.empty() && !confirms_ && !follows_) {
       Fail(Fault::kInvalid,
            "give at least one of --access, --password-file, --confirm, --no-confirm, --follow and "
            "--local");
     }
-    return Edit("Changed", [&](const std::vector<User>& users, const std::string& text) {
-      User user = Existing(users);
-      if (!access_.empty()) user.access = ParseAccess(access_);
-      if (!password_file_.empty()) user.password_hash = HashOfPasswordIn(password_file_);
-      if (confirms_) user.confirms = *confirms_;
-      if (follows_) user.follows = *follows_;
-      return ReplaceEntry(text, "users", name_, UserText(user));
-    });
+    User user = Existing(users);
+    if (!access_.empty()) user.access = ParseAccess(access_);
+    // A new hash would close its connections.
+    if (!password_file_.empty() && !HasPasswordIn(password_file_, user)) {
+      user.password_hash = HashOfPasswordIn(password_file_);
+    }
+    if (confirms_) user.confirms = *confirms_;
+    if (follows_) user.follows = *follows_;
+    return user;
   }
+  std::string_view done() const override { return "Changed"; }
 
- private:
   std::string access_;
   std::string password_file_;
   std::optional<bool> confirms_;
@@ -140,24 +198,23 @@ class UserSet : public UserVerb {
 };
 
 class UserRemove : public UserVerb {
- public:
-  int Run() override {
-    return Edit("Removed", [&](const std::vector<User>& users, const std::string& text) {
-      Existing(users);
-      if (users.size() == 1) {
-        Fail(Fault::kRefused,
-             "'{}' is the last user, and a node that starts with none asks for no "
-             "password; add another first",
-             name_);
-      }
-      return ReplaceEntry(text, "users", name_, "");
-    });
+  std::optional<User> Change(const std::vector<User>& users) override {
+    if (was_removed_) return std::nullopt;
+    Existing(users);
+    if (users.size() == 1) {
+      Fail(Fault::kRefused,
+           "'{}' is the last user, and a node that starts with none asks for no "
+           "password; add another first",
+           name_);
+    }
+    return std::nullopt;
   }
+  std::string_view done() const override { return "Removed"; }
 };
 
 const RegisterVerb<UserAdd> kAdd(
     {.name = "user add",
-     .summary = "Add a client user to a cluster's file",
+     .summary = "Add a client user, at every site that may lead",
      .example = "harbor user add -c primary.toml payments --access read-write --password-file pw"});
 
 const RegisterVerb<UserSet> kSet(

@@ -30,7 +30,7 @@ class VerifyVerb : public Verb {
       return CompareLog(admin.site(), peer->site(), static_cast<LogId>(log));
     };
     auto logs = admin.Run(
-        Admin::ForEach<LogComparison>("verify", admin.view().settings.logs, compare, kLogsAtOnce));
+        Admin::ForEach<LogComparison>("verify", admin.view().log_count(), compare, kLogsAtOnce));
 
     nlohmann::ordered_json report{{"same", true}, {"rows", 0}};
     uint64_t rows = 0;

@@ -9,6 +9,7 @@
 #include "core/system/tls_network.h"
 #include "front/config/units.h"
 #include "front/config/witness_folder.h"
+#include "front/status/fence_report.h"
 #include "front/status/words.h"
 #include "node/fencing/witness_server.h"
 
@@ -65,10 +66,24 @@ class RecordingVerb : public Verb {
                    "The heir's file, so that it trusts the witness (default: NAME.toml beside -c "
                    "FILE)")
         ->type_name("FILE");
+    const auto add_mode = [&](const char* flag, FailoverPolicy::Mode mode, const char* help) {
+      return app.add_flag_callback(flag, [this, mode] { change_.mode = mode; }, help);
+    };
+    using enum FailoverPolicy::Mode;
+    CLI::Option* automatic =
+        add_mode("--automatic", kAutomatic, "The heir promotes itself after a disaster");
+    CLI::Option* report =
+        add_mode("--report-only", kReport, "It only records when it would have done so");
+    add_mode("--manual", kManual, "Only `harbor promote` promotes it, as at first")
+        ->excludes(automatic->excludes(report), report);
+    app.add_option("--max-loss", max_loss_,
+                   "It does so only if it can lack no more than so many of the last seconds")
+        ->type_name("DURATION");
   }
 
   int Record(Admin& admin) {
     if (!change_.address.empty()) change_.address = ParseAddress(change_.address);
+    if (!max_loss_.empty()) change_.max_loss = ParseDuration(max_loss_);
     const WitnessEntry entry = WitnessAfter(admin.site(), change_);
     const std::string& heir = entry.HeirOf(admin.config().name());
     if (!folder_.empty()) WriteFiles(admin.config(), entry, heir);
@@ -77,6 +92,7 @@ class RecordingVerb : public Verb {
         "{} has the witness at {}, and its heir is {}. `harbor status` says when a promotion can "
         "fence it.\n",
         admin.config().name(), entry.address, heir);
+    fmt::print("Failover is {}.\n", PolicyText(entry.failover));
     if (unaware.empty()) return kExitSuccess;
     Fail(Fault::kUnknownOutcome,
          "the witness is recorded, but {} has not confirmed that. A site that has yet to hear of "
@@ -113,6 +129,7 @@ class RecordingVerb : public Verb {
 
   std::string folder_;
   std::string peer_path_;
+  std::string max_loss_;
 };
 
 class Add : public RecordingVerb {
@@ -166,8 +183,8 @@ class Remove : public Verb {
     fmt::print("{} has no witness, and serves without a lease.\n", admin.config().name());
     if (broke_pact) {
       fmt::print(
-          "Neither the witness nor the heir knows that. If the heir is promoted, both sites take "
-          "writes, though `promote` may say that this one is fenced. Stop the witness.\n");
+          "Neither the witness nor the heir knows that until this site reaches one of them. If the "
+          "heir is promoted before then, both sites take writes. Stop the witness.\n");
     }
     return kExitSuccess;
   }
@@ -189,8 +206,10 @@ const RegisterVerb<Add> kAdd(
 
 const RegisterVerb<Set> kSet(
     {.name = "witness set",
-     .summary = "Change the witness's address or the heir, or renew the witness's certificate",
-     .example = "harbor witness set -c primary.toml --heir far\n"
+     .summary =
+         "Fail over automatically, or change the heir, or the witness's address or certificate",
+     .example = "harbor witness set -c primary.toml --automatic --max-loss 30s\n"
+                "harbor witness set -c primary.toml --heir far\n"
                 "harbor witness set -c primary.toml --dir witness"});
 
 const RegisterVerb<Remove> kRemove({.name = "witness remove",

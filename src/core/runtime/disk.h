@@ -21,6 +21,10 @@ class File {
   }
   // Fills `out` if the system has those bytes in memory. Never waits for them, and never throws.
   virtual bool ReadCached(std::span<char> out, uint64_t offset) = 0;
+  // Whether it has. Unlike ReadCached, this starts no read of the disk, which could wait for room
+  // in its queue. Only the first call may block, and later ones know only the file's length of
+  // then.
+  virtual bool IsInMemory(uint64_t /*offset*/, size_t /*size*/) { return false; }
   // Has the system forget what it has cached, so that reads come from the disk. Bytes that are not
   // synced may stay.
   virtual void Uncache() = 0;

@@ -12,7 +12,7 @@ namespace {
 // entries are sent.
 constexpr auto kForReceivers = std::to_array<std::string_view>(
     {"mirror.locate", "mirror.levels", "mirror.recall", "mirror.primary", "mirror.is_leading",
-     "mirror.awaited", "mirror.lost"});
+     "mirror.awaited", "mirror.lost", "mirror.receipts"});
 
 // The release before still calls these, and must be able to go on when they are refused. They fail
 // otherwise than an unknown method, which a caller may take for a release that has nothing to say.

@@ -35,6 +35,7 @@ Duration TimeOutsideQueue() {
 }  // namespace
 
 Duration ProcessCpuTime() { return Read(CLOCK_PROCESS_CPUTIME_ID); }
+Duration ThreadCpuTime() { return Read(CLOCK_THREAD_CPUTIME_ID); }
 
 Duration TakeMeanCoreWait() {
   thread_local Queued last;

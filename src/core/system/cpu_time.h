@@ -5,6 +5,7 @@
 namespace harbor {
 
 Duration ProcessCpuTime();
+Duration ThreadCpuTime();
 
 // How long this thread has waited for a core each time that it wanted one, on average since the
 // last call.

@@ -17,6 +17,8 @@ struct LinkTcp {
   bool lacks_bbr = false;  // The host refused it for the latest connection.
   // Those that are open, and keep to kSmallSegmentBytes.
   size_t small_connections = 0;
+  Duration round_trip{};  // Of the last dial that was answered.
+  Instant next_timing{};  // When a dial that is given up may again be kept, to learn that.
 
   // A connection stalled on a larger packet than any that it had delivered. A path that drops large
   // packets and says nothing does that to each one, and a cut only by chance.

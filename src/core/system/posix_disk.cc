@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <sys/vfs.h>
@@ -10,6 +11,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <mutex>
 
 #include "core/base/error.h"
 #include "core/system/direct_file.h"
@@ -41,7 +43,10 @@ class PosixFile final : public File {
     posix_fadvise(descriptor_, 0, 0, POSIX_FADV_RANDOM);
   }
   PosixFile(const PosixFile&) = delete;
-  ~PosixFile() override { close(descriptor_); }
+  ~PosixFile() override {
+    if (!mapped_.empty()) munmap(mapped_.data(), mapped_.size());
+    close(descriptor_);
+  }
 
   void ReadOnto(Bytes& out, uint64_t offset, size_t size) override {
     const size_t start = out.size();
@@ -65,6 +70,16 @@ class PosixFile final : public File {
     if (fstatfs(descriptor_, &system) != 0 || system.f_type != TMPFS_MAGIC) return false;
     in_memory_ = true;
     return ReadCached(out, offset);
+  }
+
+  bool IsInMemory(uint64_t offset, size_t size) override {
+    static const size_t kPageBytes = sysconf(_SC_PAGESIZE);
+    std::call_once(mapping_, [this] { Map(); });
+    if (size == 0 || offset > mapped_.size() || size > mapped_.size() - offset) return false;
+    const size_t before = offset % kPageBytes;
+    std::vector<unsigned char> pages((before + size - 1) / kPageBytes + 1);
+    return mincore(&mapped_[offset - before], before + size, pages.data()) == 0 &&
+           std::ranges::all_of(pages, [](unsigned char page) { return (page & 1) != 0; });
   }
 
   void Uncache() override { posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED); }
@@ -109,8 +124,18 @@ class PosixFile final : public File {
   }
 
  private:
+  // Only for mincore. No page of it is ever touched.
+  void Map() {
+    struct stat status;
+    if (fstat(descriptor_, &status) != 0) return;
+    void* start = mmap(nullptr, status.st_size, PROT_NONE, MAP_SHARED, descriptor_, 0);
+    if (start != MAP_FAILED) mapped_ = {static_cast<char*>(start), size_t(status.st_size)};
+  }
+
   const fs::path path_;
   const int descriptor_;
+  std::once_flag mapping_;
+  std::span<char> mapped_;
   std::atomic<bool> in_memory_ = false;
 };
 

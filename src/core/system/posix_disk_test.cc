@@ -30,6 +30,18 @@ TEST_F(PosixDiskTest, ACachedReadIsWholeOrRefused) {
   EXPECT_FALSE(file->ReadCached(out, UINT64_MAX - 1));
 }
 
+TEST_F(PosixDiskTest, KnowsThatWhatWasJustWrittenIsInMemory) {
+  disk_.Open("file", true)->Write(0, Bytes(10'000, 'x'));
+  const auto file = disk_.OpenToRead("file");
+  EXPECT_TRUE(file->IsInMemory(4000, 6000));
+  EXPECT_FALSE(file->IsInMemory(4000, 6001));
+  EXPECT_FALSE(file->IsInMemory(UINT64_MAX - 1, 5));
+  EXPECT_FALSE(disk_.Open("empty", true)->IsInMemory(0, 1));
+
+  disk_.Open("file", false)->Write(1 * kMiB, "after a hole");
+  EXPECT_FALSE(disk_.OpenToRead("file")->IsInMemory(512 * kKiB, 1));
+}
+
 TEST_F(PosixDiskTest, ListsRenamesAndRemoves) {
   disk_.MakeFolder("blocks/7");
   disk_.MakeFolder("blocks");

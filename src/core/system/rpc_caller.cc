@@ -130,8 +130,8 @@ class RpcCaller::Connection final : public RpcConnection {
   }
 
   void AwaitPong(Instant sent, int steps) {
-    const Duration limit =
-        std::clamp(kPingLimitInHandshakes * caller_.HandshakeTime(), kPingLimit, kLongestPingLimit);
+    const Duration limit = channel_->Patience(std::clamp(
+        kPingLimitInHandshakes * caller_.HandshakeTime(), kPingLimit, kLongestPingLimit));
     ping_timer_ = loop_.At(loop_.Now() + limit / kPingSteps, [this, sent, steps] {
       ping_timer_.reset();
       if (steps > 1) return AwaitPong(sent, steps - 1);

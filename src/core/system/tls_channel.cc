@@ -24,11 +24,12 @@ constexpr size_t kBurstBytes = 64 * kKiB;
 // Leaves room for the headers of TLS and TCP, so that a burst makes one of the kernel's packets.
 constexpr size_t kPlainBytesPerWrite = kBurstBytes - kKiB;
 // TCP's own first retry comes after a second. Later ones back off, and would notice a healed
-// network late. It is also the longest round trip over which a connection can be made.
+// network late.
 constexpr Duration kRedialAfter = 2s;
+constexpr Duration kLongestTimedDial = 10s;
 constexpr Duration kUnacknowledgedLimit = 3s;
-constexpr int kLooksPerLimit = 12;
-constexpr int kLooksAtAStall = 4;
+constexpr Duration kLookInterval = 250ms;
+constexpr Duration kLeastStall = 1s;
 // One AES-GCM key is good for some 2^24 records (RFC 8446, 5.5), and OpenSSL does not count them.
 constexpr size_t kWritesPerKey = 4096;
 
@@ -62,6 +63,30 @@ tcp_info InfoOf(int socket) {
   socklen_t size = sizeof info;
   getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
   return info;
+}
+
+// Without timestamps, TCP does not time a handshake that it had to repeat.
+Duration RoundTripOfDial(int socket, Duration took) {
+  const Duration timed = 1us * InfoOf(socket).tcpi_rtt;
+  return timed > 0s ? timed : took;
+}
+
+// Only an answer tells a long link from a cut one. So this waits for a dial that nobody needs any
+// longer, while its successor is free to notice the end of a cut.
+void TimeDial(AsioLoop& loop, TlsChannel::Socket dialling, Duration so_far, LinkTcp& link) {
+  const auto socket = std::make_shared<TlsChannel::Socket>(std::move(dialling));
+  const auto timer = loop.At(loop.Now() + kLongestTimedDial, [socket] {
+    error_code ignored;
+    std::ignore = socket->close(ignored);
+  });
+  const Instant began = loop.Now() - so_far;
+  socket->async_wait(tcp::socket::wait_write, [=, &loop, &link](const error_code& error) {
+    if (error) return;
+    loop.Cancel(timer);
+    const int handle = socket->native_handle();
+    if (InfoOf(handle).tcpi_state != TCP_ESTABLISHED) return;
+    link.round_trip = RoundTripOfDial(handle, loop.Now() - began);
+  });
 }
 
 // TCP doubles its pause between tries, so it would stay silent after a cut for up to as long again.
@@ -104,17 +129,16 @@ void TlsChannel::Connect(HostPort to, bool check_host) {
 }
 
 void TlsChannel::Dial(Endpoints endpoints, size_t refusals) {
-  redial_ = loop_.At(loop_.Now() + kRedialAfter, [this] {
-    error_code ignored;
-    std::ignore = socket_.close(ignored);
-  });
+  if (link_ != nullptr) round_trip_ = link_->round_trip;
+  const Instant began = loop_.Now();
+  redial_ = loop_.At(began + Patience(kRedialAfter), [this] { GiveUpDial(); });
   const tcp::endpoint at = endpoints.front();
   error_code unopened;  // Then connecting tries again, and reports it.
   std::ignore = socket_.close(unopened);
   std::ignore = socket_.open(at.protocol(), unopened);
   if (link_ != nullptr && !unopened) SetLinkOptions();
   socket_.async_connect(at, [this, self = shared_from_this(), endpoints = std::move(endpoints),
-                             refusals](const error_code& error) mutable {
+                             refusals, began](const error_code& error) mutable {
     if (user_ == nullptr) return;
     loop_.Cancel(redial_);
     const bool is_silent =
@@ -128,11 +152,23 @@ void TlsChannel::Dial(Endpoints endpoints, size_t refusals) {
     // On a long link, TLS will take too long to be the first sign of life.
     if (link_ != nullptr) {
       last_heard_ = loop_.Now();
+      link_->round_trip = RoundTripOfDial(socket_.native_handle(), loop_.Now() - began);
       LimitBackoff(socket_.native_handle());
     }
     StartTls(/*as_server=*/false);
     Guarded(&TlsChannel::Handshake);
   });
+}
+
+void TlsChannel::GiveUpDial() {
+  error_code failed;
+  const tcp::endpoint own = socket_.local_endpoint(failed);
+  if (!failed && link_ != nullptr && loop_.Now() >= link_->next_timing) {
+    link_->next_timing = loop_.Now() + kRedialAfter;
+    Socket kept(loop_.context(), own.protocol(), socket_.release());
+    TimeDial(loop_, std::move(kept), Patience(kRedialAfter), *link_);
+  }
+  std::ignore = socket_.close(failed);
 }
 
 void TlsChannel::CrossLink(LinkTcp& link) { link_ = &link; }
@@ -178,6 +214,7 @@ void TlsChannel::Accept(Socket socket) {
 
 void TlsChannel::StartTls(bool as_server) {
   SetOptions(socket_.native_handle());
+  round_trip_ = RoundTripOfDial(socket_.native_handle(), link_ != nullptr ? link_->round_trip : 0s);
   ssl_.reset(SSL_new(credentials_.MutualContext()->native_handle()));
   BIO* bio = BIO_new(BioMethod());
   HARBOR_CHECK(ssl_ && bio);
@@ -330,7 +367,7 @@ void TlsChannel::SendCiphertext() {
 
 void TlsChannel::WatchForStall() {
   if (stall_watch_) return;
-  stall_watch_ = loop_.At(NextTick(kUnacknowledgedLimit / kLooksPerLimit), [this] {
+  stall_watch_ = loop_.At(NextTick(kLookInterval), [this] {
     const auto self = shared_from_this();
     stall_watch_.reset();
     Guarded(&TlsChannel::LookForStall);
@@ -348,14 +385,15 @@ void TlsChannel::LookForStall() {
   looks_without_progress_ = moved ? 0 : looks_without_progress_ + 1;
   if (link_ != nullptr) CountRetransmissions();
   if (unacknowledged == 0) return;
-  if (link_ != nullptr && looks_without_progress_ == kLooksAtAStall &&
+  if (link_ != nullptr && looks_without_progress_ == Patience(kLeastStall) / kLookInterval &&
       largest_packet_ > kSmallSegmentBytes && progress.first < largest_packet_end_ &&
       InfoOf(socket_.native_handle()).tcpi_retransmits > 0) {
     link_->NoteStallOnLargePacket(loop_.Now());
   }
   // The stall began before the last look that saw progress.
-  if (looks_without_progress_ + 1 >= kLooksPerLimit)
+  if ((looks_without_progress_ + 1) * kLookInterval >= Patience(kUnacknowledgedLimit)) {
     Fail(Fault::kUnreachable, "Connection timed out");
+  }
   WatchForStall();
 }
 
@@ -395,7 +433,7 @@ void TlsChannel::Close() {
   if (stall_watch_) loop_.Cancel(*std::exchange(stall_watch_, std::nullopt));
   if (socket_.is_open()) {
     // Otherwise the kernel would go on trying to deliver the rest for minutes.
-    const int limit_ms = kUnacknowledgedLimit / 1ms;
+    const int limit_ms = static_cast<int>(Patience(kUnacknowledgedLimit) / 1ms);
     setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &limit_ms, sizeof limit_ms);
   }
   error_code ignored;

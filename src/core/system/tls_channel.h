@@ -62,12 +62,15 @@ class TlsChannel : public std::enable_shared_from_this<TlsChannel> {
   Signer signer() const;
   // When the last byte arrived, or else when the channel was made.
   Instant last_heard() const { return last_heard_; }
+  // How long to wait for the other side: `least`, or a few round trips if those are very long.
+  Duration Patience(Duration least) const { return std::max(least, 3 * round_trip_); }
 
  private:
   using Endpoints = std::vector<boost::asio::ip::tcp::endpoint>;
 
   // Begins with the first, and fails once `refusals` more have refused.
   void Dial(Endpoints endpoints, size_t refusals);
+  void GiveUpDial();
   void SetLinkOptions();
   void NoteSent(size_t bytes);
   void CountRetransmissions();
@@ -97,6 +100,7 @@ class TlsChannel : public std::enable_shared_from_this<TlsChannel> {
   std::optional<boost::asio::ip::address> reached_;
   Loop::TimerId redial_{};
   Instant last_heard_;
+  Duration round_trip_{};                     // Of TCP's handshake. Until that is done, the link's.
   std::optional<Loop::TimerId> stall_watch_;  // While the socket may have bytes in flight.
   uint64_t bytes_sent_ = 0;
   // At the last look: the bytes that had been acknowledged, and `last_heard_`.

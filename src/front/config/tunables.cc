@@ -115,7 +115,7 @@ void AddMirror(Rows& rows, MirrorOptions& mirror, bool& landing) {
       "landing", landing,
       "On a standby, small batches of many logs share stripes, and wait for no log's owner.");
   rows.Time("batch_interval", mirror.batch_interval, 0s, 10s,
-            "A quiet log ships one batch in this time, and a busy one up to three.");
+            "Between batches, where logs ship in rounds: on a full link, or under a rate limit.");
   rows.Size("batch_size", mirror.batch_bytes, 1 * kKiB, 8 * kMiB,
             "The size of a full batch, before compression.");
   rows.Size("window_size", mirror.window_bytes, 1 * kKiB, 4 * kGiB,

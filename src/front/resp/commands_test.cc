@@ -109,6 +109,16 @@ TEST_F(CommandsTest, WaitNeedsOnePeerToCoverEveryLogWrittenTo) {
   EXPECT_EQ(caller.Replies(), "*2 :1 :1");
 }
 
+TEST_F(CommandsTest, RepliesNameTheirPositionOnlyWhileTheConnectionAsks) {
+  EXPECT_EQ(caller.Ask("SET b 1;HARBOR.POSITIONS on"), "+OK +OK");
+  EXPECT_EQ(caller.Ask("SET b 2;PING;INCR b"), "|1 +position :3 +OK +PONG :3");
+  EXPECT_EQ(caller.Ask("MULTI;SET a 1;EXEC"), "+OK +QUEUED |1 +position :1 *1 +OK");
+  EXPECT_EQ(caller.Ask("GET b"), "|1 +position :3 $1 3");
+  EXPECT_EQ(caller.Ask("HARBOR.POSITIONS maybe"), "-ERR syntax error");
+  EXPECT_EQ(caller.Ask("HARBOR.POSITIONS off;INCR b"), "+OK :4");
+  EXPECT_EQ(caller.Ask("HARBOR.POSITIONS on;RESET;INCR b"), "+OK +RESET :5");
+}
+
 // As after a lost reply: the client reconnects, finds its write, and waits for it.
 TEST_F(CommandsTest, WaitCoversWhatTheConnectionHasRead) {
   Connect().Ask("SET b 1");

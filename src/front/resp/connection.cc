@@ -102,7 +102,8 @@ bool Connection::Rest(bool drained) {
   WakeFor(kRestingBytes);
   rest_ = Loop::current->At(until, [this, self = shared_from_this()] {
     rest_.reset();
-    if (!closed_) Turn();
+    // Input comes first, so that it joins the requests that were waiting for this moment.
+    session_ && !reading_ && session_->WantsInput() ? TakeInput() : Turn();
   });
   return true;
 }

@@ -31,6 +31,33 @@ struct NoteLostWatches {
   HARBOR_FIELDS(watches, branch);
 };
 
+// Yields the logs for which the maps of the node that is asked may have named `node`.
+struct ListShown {
+  static constexpr std::string_view kMethod = "clients.shown";
+  using Reply = std::vector<LogId>;
+
+  NodeId node{};
+  MetaStore::Revision hour_old = 0;
+  HARBOR_FIELDS(node, hour_old);
+};
+
+// The cluster's, and its branches'.
+std::vector<LogId> LogsWithKeys(const View& view) {
+  std::vector<LogId> logs = view.settings.branches.Logs(view.log_count());
+  for (uint32_t log = 0; log < view.log_count(); ++log) {
+    logs.push_back(LogId{log});
+  }
+  return logs;
+}
+
+Task<std::vector<LogId>> ListShownIn(const View& view, ListShown asked) {
+  std::vector<LogId> logs = LogsWithKeys(view);
+  std::erase_if(logs, [&](LogId log) {
+    return WasShownFor(view, log, asked.node, asked.hour_old) == Truth::kNo;
+  });
+  co_return logs;
+}
+
 Task<Empty> ExpectAll(ExpectedWrites& expected, ExpectWrites request) {
   expected.Expect(request.writes);
   co_return {};
@@ -54,6 +81,7 @@ FellowPorts::FellowPorts(Cluster& cluster, RpcServer& server)
     : cluster_(cluster), owner_reads_([this] { return ReadOwners(); }) {
   server.Handle<GetKeyPage>(
       [this](const GetKeyPage& asked) { return PortOf(asked.branch).Answer(asked); });
+  server.Handle<ListShown>([this](ListShown asked) { return ListShownIn(cluster_.view(), asked); });
   server.Handle<ExpectWrites>([this](const ExpectWrites& told) {
     return ExpectAll(PortOf(told.branch).expected_writes, told);
   });
@@ -89,17 +117,33 @@ void FellowPorts::Connect(Node& node, Branch branch) {
 // A map from another node may name this one before this one has heard.
 Task<> FellowPorts::ReadOwners() {
   if (Now() < may_read_at_) co_await SleepUntil(may_read_at_);
-  const Settings& settings = cluster_.settings();
   MetaStore::Transaction read;
-  for (uint32_t log = 0; log < settings.logs; ++log) {
-    read.get.push_back(OwnerKey(LogId{log}));
-  }
-  for (const LogId log : settings.branches.Logs(settings.logs)) {
+  for (const LogId log : LogsWithKeys(cluster_.view())) {
     read.get.push_back(OwnerKey(log));
   }
   may_read_at_ =
       Now() + kEtcdTimePerRecord * std::ssize(read.get) * std::ssize(cluster_.view().members);
-  co_await cluster_.Commit(std::move(read));
+  std::set<LogId> shown;
+  if (!(co_await Try(cluster_.Commit(std::move(read)))).ok()) shown = co_await AskAllNodes();
+  shown_by_others_ = std::move(shown);
+}
+
+// Every map comes from some node's view. One that is silent may have named this node for any log.
+Task<std::set<LogId>> FellowPorts::AskAllNodes() {
+  const ListShown request{cluster_.self(), cluster_.revision_ages().HourOld()};
+  Gather<std::vector<LogId>> answers;
+  for (const auto& [id, member] : cluster_.view().members) {
+    if (id == cluster_.self() || member.duty == Duty::kEvicted) continue;
+    answers.Add(0, cluster_.Call(id, request, kCall));
+  }
+  std::set<LogId> shown;
+  while (auto answer = co_await answers.Next()) {
+    const bool is_silent = !answer->result.ok();
+    const std::vector<LogId> logs = is_silent ? LogsWithKeys(cluster_.view()) : *answer->result;
+    shown.insert(logs.begin(), logs.end());
+    if (is_silent) break;
+  }
+  co_return shown;
 }
 
 Task<std::vector<Truth>> FellowPorts::ShownHere(Branch branch) {
@@ -109,9 +153,10 @@ Task<std::vector<Truth>> FellowPorts::ShownHere(Branch branch) {
   const harbor::Branch* of = branch ? view.settings.branches.Numbered(*branch) : nullptr;
   if (branch && of == nullptr) Fail(Fault::kUnavailable, "the branch has ended");
   std::vector<Truth> shown;
-  for (uint32_t number = 0; number < view.settings.logs; ++number) {
+  for (uint32_t number = 0; number < view.log_count(); ++number) {
     const LogId log = of != nullptr ? of->LogFor(LogId{number}) : LogId{number};
-    shown.push_back(WasShownFor(view, log, cluster_.self(), hour_old));
+    const Truth here = WasShownFor(view, log, cluster_.self(), hour_old);
+    shown.push_back(here == Truth::kNo && shown_by_others_.contains(log) ? Truth::kYes : here);
   }
   co_return shown;
 }

@@ -25,11 +25,13 @@ class FellowPorts {
   // Fails as a node of an earlier release does, if there is no such port.
   Node& PortOf(Branch branch) const;
   Task<> ReadOwners();
+  Task<std::set<LogId>> AskAllNodes();
   Task<std::vector<Truth>> ShownHere(Branch branch);
 
   Cluster& cluster_;
   std::map<Branch, Node*> ports_;
   Instant may_read_at_{};
+  std::set<LogId> shown_by_others_;  // Empty if etcd answered the last round.
   SharedRounds owner_reads_;
 };
 

@@ -9,6 +9,7 @@
 #include "core/system/host_port.h"
 #include "front/config/machines.h"
 #include "storage/blocks/local_cache.h"
+#include "storage/blocks/open_tables.h"
 
 namespace harbor {
 
@@ -79,8 +80,9 @@ void RaiseFileLimit() {
 }
 
 ConnectionLimits FitToFileLimit(ConnectionLimits wanted, size_t nodes) {
-  // The journal's open copies, the disk's threads, etcd, clients being refused, and the cache.
-  constexpr size_t kFixed = 448 + LocalCache::kMaxOpenFiles;
+  // The journal's open copies, the disk's threads, etcd, clients being refused, the cache and
+  // tables.
+  constexpr size_t kFixed = 448 + LocalCache::kMaxOpenFiles + OpenTables::kMaxOpenFiles;
   // Three connections each way, and those of a peer cluster of twice the size.
   constexpr size_t kPerNode = 12;
   rlimit limit{};

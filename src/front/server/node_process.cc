@@ -13,6 +13,7 @@
 #include "core/system/cpu_time.h"
 #include "core/system/ntp.h"
 #include "core/system/posix_disk.h"
+#include "core/system/power_meter.h"
 #include "core/system/tls_network.h"
 #include "front/config/tls_folder.h"
 #include "front/resp/fellow_ports.h"
@@ -23,6 +24,7 @@
 #include "front/server/listeners.h"
 #include "front/server/memory_governor.h"
 #include "front/server/user_watch.h"
+#include "front/server/users_in_force.h"
 #include "front/web/server.h"
 #include "log/rocks/rocks_engine.h"
 #include "node/core.h"
@@ -97,7 +99,6 @@ class NodeProcess {
         ip_(std::move(ip)),
         limits_(FitToFileLimit({config.clients.max_clients, WebOptions{}.max_connections},
                                config.nodes.size())),
-        users_(config.clients.users),
         signals_(io_, SIGTERM, SIGINT),
         credentials_(MemberTlsFiles(config, node.name)),
         disk_(std::make_shared<PosixDisk>(node.data_dir)),
@@ -106,15 +107,18 @@ class NodeProcess {
         etcd_(loop, credentials_, config.EtcdAddresses()),
         engines_(RocksOptionsFor(config, cache_)) {}
 
-  Task<> Run(RecoverCluster recover) {
+  Task<> Run(RecoverCluster recover, PromoteUnattended promote) {
     // A sanitizer replaces the allocator, and its own memory would count.
     if (TuneAllocator()) {
       scope_.Spawn(GovernMemory(config_.memory_bytes, std::bind_front(&NodeProcess::Share, this)));
     }
     network_.Listen(JoinAddress(ip_, node_.port), node_.address());
     // First, so that health checks are answered while the node waits for etcd.
+    co_await users_.Load();
     web_ = WebServer::Listen(io_, JoinAddress(ip_, node_.http_port), WebOptionsFor(), ClientTls());
-    scope_.Spawn(WatchUsers(config_.path, users_, std::bind_front(&NodeProcess::SetUsers, this)));
+    SetUsers(users_.users());
+    scope_.Spawn(WatchUsers(config_.path, config_.clients.users,
+                            std::bind_front(&UsersInForce::SetFile, &users_)));
     AwaitSignal();
     const auto backlog = [this] {
       size_t bytes = 0;
@@ -126,9 +130,10 @@ class NodeProcess {
     core_ = co_await Core::Start(
         {network_, disk_, etcd_, engines_, ProcessCpuTime, backlog, MeasureCpuSpeed,
          TakeMeanCoreWait, TimeQueued, [] { return CpuQuota(); },
-         std::bind_front(&NodeProcess::RunAsCommand, this, std::move(recover)),
-         IsClockSynchronized},
+         std::bind_front(&NodeProcess::RunAsCommand, this, std::move(recover)), IsClockSynchronized,
+         PowerMeter(), std::move(promote)},
         OptionsFor(config_, node_, limits_, cache_));
+    users_.Follow(*core_);
     scope_.Spawn(VouchForBusyLoop(core_->cluster(), MemberTlsFiles(config_, node_.name)));
     scope_.Spawn(KeepAuditTrail(core_->cluster(), disk_));
     ServePeerCatchUp(core_->server(), core_->logs());
@@ -138,8 +143,7 @@ class NodeProcess {
     clients_ = RespServer::Listen(io_, JoinAddress(ip_, node_.client_port), core_->logs(),
                                   std::move(client_options), ClientTls());
     clients_->Join(fellow_ports_.emplace(core_->cluster(), core_->server()), std::nullopt);
-    // They may have changed while the node waited for etcd.
-    clients_->SetUsers(users_);
+    clients_->SetUsers(users_.users());
     branch_ports_.emplace(core_->logs(), core_->server(),
                           std::bind_front(&NodeProcess::ListenForBranch, this));
     web_->Attach(*core_, clients_->counters());
@@ -171,7 +175,7 @@ class NodeProcess {
     const Address address = branch.AddressBeside(JoinAddress(ip_, node_.client_port));
     auto server = RespServer::Listen(io_, address, logs, std::move(options), ClientTls());
     server->Join(fellow_ports_.value(), branch.number);
-    server->SetUsers(users_);
+    server->SetUsers(users_.users());
     return server;
   }
 
@@ -190,7 +194,6 @@ class NodeProcess {
   }
 
   void SetUsers(const std::vector<User>& users) {
-    users_ = users;
     if (!users.empty()) last_users_ = users;
     web_->SetUsers(users);
     for (RespServer* server : Servers()) {
@@ -225,7 +228,6 @@ class NodeProcess {
   const NodeConfig& node_;
   const std::string ip_;
   const ConnectionLimits limits_;
-  std::vector<User> users_;
   std::vector<User> last_users_;  // Since the start, the last that were not none.
   boost::asio::signal_set signals_;
   bool stopping_ = false;
@@ -242,13 +244,14 @@ class NodeProcess {
   std::unique_ptr<RespServer> clients_;
   std::optional<BranchPorts> branch_ports_;
   std::unique_ptr<WebServer> web_;
+  UsersInForce users_{config_.clients.users, disk_, std::bind_front(&NodeProcess::SetUsers, this)};
   Scope scope_;
 };
 
 }  // namespace
 
-void RunNode(AsioLoop& loop, const Config& config, const std::string& name,
-             RecoverCluster recover) {
+void RunNode(AsioLoop& loop, const Config& config, const std::string& name, RecoverCluster recover,
+             PromoteUnattended promote) {
   const NodeConfig& node = config.Node(name);
   const std::string ip = SafeListenIp(config, node);
   // Before it joins: a node that announced itself and then failed would fence its running twin.
@@ -258,7 +261,7 @@ void RunNode(AsioLoop& loop, const Config& config, const std::string& name,
   // A write past `ulimit -f` is then an error of the disk's like any other.
   std::signal(SIGXFSZ, SIG_IGN);
   NodeProcess process(loop, config, node, ip);
-  loop.Run(process.Run(std::move(recover)));
+  loop.Run(process.Run(std::move(recover), std::move(promote)));
 }
 
 }  // namespace harbor

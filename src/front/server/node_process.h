@@ -1,6 +1,7 @@
 #pragma once
 
 #include "front/config/config.h"
+#include "node/fencing/unattended.h"
 
 namespace harbor {
 
@@ -11,6 +12,7 @@ using RecoverCluster = std::function<Task<>(Network&, MetaStore&, std::vector<Me
 
 // Runs the node `name` until SIGTERM or SIGINT, then hands its logs over and drains its clients. A
 // second signal ends it at once. Throws if it cannot start.
-void RunNode(AsioLoop& loop, const Config& config, const std::string& name, RecoverCluster recover);
+void RunNode(AsioLoop& loop, const Config& config, const std::string& name, RecoverCluster recover,
+             PromoteUnattended promote);
 
 }  // namespace harbor

@@ -36,7 +36,6 @@ Task<> WatchUsers(std::filesystem::path path, std::vector<User> users,
     if (*found == users) continue;
     users = std::move(*found);
     apply(users);
-    spdlog::info("loaded the changed users; there are {}", users.size());
   }
 }
 

@@ -6,10 +6,12 @@
 #include "cluster/members/placement/power_cuts.h"
 #include "cluster/members/site/founders.h"
 #include "front/status/clock_advice.h"
+#include "front/status/cores_report.h"
 #include "front/status/etcd_advice.h"
 #include "front/status/fence_report.h"
 #include "front/status/link_advice.h"
 #include "front/status/role_advice.h"
+#include "front/status/user_advice.h"
 #include "front/status/words.h"
 
 namespace harbor {
@@ -521,6 +523,7 @@ std::vector<Advice> Advise(const Report& report) {
   AdviseOnFounders(report, advice);
   AdviseOnRole(report, advice);
   advice.splice(advice.end(), AdviseOnWitness(report));
+  advice.splice(advice.end(), AdviseOnUsers(report.users));
   AdviseOnStripes(report, advice);
   AdviseOnNodes(report, advice);
   AdviseOnPowerCuts(report, advice);
@@ -540,6 +543,7 @@ std::vector<Advice> Advise(const Report& report) {
   AdviseOnBranches(report, advice);
   AdviseOnSlowDisks(report, advice);
   AdviseOnSlowNodes(report, advice);
+  advice.splice(advice.end(), AdviseOnCores(report));
   advice.splice(advice.end(), AdviseOnClocks(report));
   AdviseOnCertificates(report, advice);
   if (report.source) AdviseOnSource(report, advice);

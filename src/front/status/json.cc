@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "front/status/fence_report.h"
 #include "front/status/words.h"
 
 namespace harbor {
@@ -11,6 +12,8 @@ using Json = nlohmann::ordered_json;
 
 Json ToJson(const BackupReport& backup);
 Json ToJson(const DetourStatus& detour);
+Json ToJson(const Forecast& cores);
+Json ToJson(const FailoverReading& failover);
 Json ToJson(const WitnessReading& witness);
 Json ToJson(const NodeReport& node);
 Json ToJson(const LogPeerReport& peer);
@@ -80,7 +83,9 @@ Json ToJson(const NodeReport& node) {
 }
 
 Json ToJson(const LogPeerReport& peer) {
-  return {FIELD(peer, watermark), FIELD(peer, lag_ms), FIELD(peer, seeding), FIELD(peer, problem)};
+  return {FIELD(peer, watermark),         FIELD(peer, lag_ms),
+          FIELD(peer, seeding),           FIELD(peer, problem),
+          FIELD(peer, relayed_watermark), FIELD(peer, relayed_lag_ms)};
 }
 
 Json ToJson(const OpenGaps& gaps) {
@@ -115,6 +120,7 @@ Json WithLag(const Lag& lag, const Json& rest) {
 
 Json ToJson(const PeerReport& peer) {
   return WithLag(peer.lag, {FIELD(peer, paused),
+                            FIELD(peer, lag_at_most_ms),
                             FIELD(peer, entries_behind),
                             FIELD(peer, bytes_per_second),
                             FIELD(peer, limit_bytes_per_second),
@@ -149,15 +155,33 @@ Json ToJson(const RepairReport& repair) {
 
 Json ToJson(const BackupReport& backup) { return {FIELD(backup, time_ms), FIELD(backup, age_ms)}; }
 
+Json ToJson(const FailoverReading& failover) {
+  return {{"mode", NameOf(failover.policy.mode)},
+          FIELD(failover.policy, max_loss_ms),
+          FIELD(failover, ready),
+          FIELD(failover, reason)};
+}
+
 Json ToJson(const WitnessReading& witness) {
-  return {FIELD(witness, address), FIELD(witness, heir), FIELD(witness, fenced),
-          FIELD(witness, reason), FIELD(witness, nodes_without_lease)};
+  return {FIELD(witness, address),
+          FIELD(witness, heir),
+          FIELD(witness, fenced),
+          FIELD(witness, reason),
+          FIELD(witness, nodes_without_lease),
+          FIELD(witness, failover)};
 }
 
 Json ToJson(const HistoryReport& history) {
   return {FIELD(history, keep_ms),   FIELD(history, floor_ms), FIELD(history, since_ms),
           FIELD(history, reach_ms),  FIELD(history, bytes),    FIELD(history, disk_bytes),
           FIELD(history, giving_way)};
+}
+
+Json ToJson(const Forecast& cores) {
+  return {{"enough", cores.HasCores()},
+          {"needed", cores.needed_cores()},
+          {"usable", cores.usable_cores()},
+          FIELD(cores, busiest_percent)};
 }
 
 Json ToJson(const StorageReport& storage) {
@@ -186,6 +210,7 @@ std::string ReportJson(const Report& report) {
                      FIELD(report, stripes),
                      FIELD(report, repair),
                      FIELD(report, storage),
+                     FIELD(report, cores),
                      FIELD(report, history),
                      FIELD(report, backup),
                      FIELD(report, advice),

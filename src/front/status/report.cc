@@ -11,6 +11,7 @@
 #include "cluster/members/site/founders.h"
 #include "cluster/members/site/other_copies.h"
 #include "front/status/advice.h"
+#include "front/status/cores_report.h"
 #include "front/status/fence_report.h"
 #include "node/branches/branch_shedding.h"
 
@@ -69,7 +70,7 @@ std::vector<Holding> WithOpenBranches(const Survey& survey, std::vector<Holding>
   std::erase_if(open.all, [](const Branch& one) {
     return one.stage != Branch::Stage::kOpen && !IsOldCopy(one);
   });
-  for (const Holding& claim : FindClaims(survey, open.Logs(survey.view.settings.logs))) {
+  for (const Holding& claim : FindClaims(survey, open.Logs(survey.view.log_count()))) {
     if (claim.log == nullptr || !claim.log->has_lost) claims.push_back(claim);
   }
   return claims;
@@ -78,7 +79,7 @@ std::vector<Holding> WithOpenBranches(const Survey& survey, std::vector<Holding>
 std::map<std::string, std::vector<OpenGaps>> GapsOfBranches(const Survey& survey) {
   const Settings& settings = survey.view.settings;
   std::map<std::string, std::vector<OpenGaps>> gaps;
-  for (const Holding& claim : FindClaims(survey, settings.branches.Logs(settings.logs))) {
+  for (const Holding& claim : FindClaims(survey, settings.branches.Logs(survey.view.log_count()))) {
     if (claim.log == nullptr || !claim.log->open_gaps) continue;
     const Branch& branch = *settings.branches.Numbered(BranchNumberOf(claim.log->id));
     gaps[branch.name].push_back(*claim.log->open_gaps);
@@ -170,6 +171,35 @@ LogReport ReportLog(const Survey& survey, LogId id, Holding claim) {
   return report;
 }
 
+// A relay does not know where a log ends, so its word never makes the log current.
+void AddRelayedWatermarks(const Survey& survey, std::vector<LogReport>& logs) {
+  for (const auto& [id, reading] : survey.readings) {
+    if (!reading.status.relayed) continue;
+    for (const RelayedWatermark& relayed : *reading.status.relayed) {
+      if (Raw(relayed.log) >= logs.size()) continue;
+      auto& peers = logs[Raw(relayed.log)].peers;
+      const auto found = peers.find(relayed.peer);
+      if (found == peers.end()) continue;
+      LogPeerReport& peer = found->second;
+      if (peer.watermark || peer.problem || peer.seeding == true) continue;
+      if (peer.relayed_watermark > relayed.position) continue;
+      peer.relayed_watermark = relayed.position;
+      peer.relayed_lag_ms = relayed.lag_at_most_ms;
+    }
+  }
+}
+
+std::optional<int64_t> LagAtMost(const std::vector<LogReport>& logs, const std::string& peer) {
+  int64_t most_ms = 0;
+  for (const LogReport& log : logs) {
+    const LogPeerReport& shipped = log.peers.at(peer);
+    const std::optional<int64_t> ms = shipped.watermark ? shipped.lag_ms : shipped.relayed_lag_ms;
+    if (!ms) return std::nullopt;
+    most_ms = std::max(most_ms, *ms);
+  }
+  return most_ms;
+}
+
 struct LogLag {
   std::optional<int64_t> ms;
   bool seeding = false;
@@ -208,6 +238,7 @@ PeerReport ReportPeer(const Survey& survey, const Report& report, const Peer& pe
     const bool proven = shipped.watermark || shipped.lag_ms > kCurrentWithinMs;
     return LogLag{proven ? shipped.lag_ms : std::nullopt, shipped.seeding == true};
   });
+  if (!result.lag.worst_ms) result.lag_at_most_ms = LagAtMost(report.logs, peer.name);
   // It lacks some keys altogether, however recent the others are.
   result.too_narrow = std::ranges::any_of(report.logs, [&](const LogReport& log) {
     return log.peers.at(peer.name).obstacle == Obstacle::kTooNarrow;
@@ -464,18 +495,25 @@ Report BuildReport(const Survey& survey) {
         .push_back(ReportLog(survey, logs[i], claims[i]));
   }
   if (!settings.TakesWrites()) PassOnStreamProblems(claims, report);
+  if (settings.TakesWrites()) AddRelayedWatermarks(survey, report.logs);
   for (const Peer& peer : settings.peers) {
     report.peers[peer.name] = ReportPeer(survey, report, peer);
   }
   if (report.role == Role::kStandby) report.source = ReportSource(survey, report);
-  if (report.source && settings.awaited && settings.awaited->primary != settings.name) {
-    const AwaitedPeers::Entry* own = settings.awaited->Find(settings.name, settings.id);
-    report.source->is_set_aside = own == nullptr || !own->since;
+  for (const Holding& claim : claims) {
+    if (!report.source || !claim.open() || !claim.log->may_lack) continue;
+    report.source->may_lack = *claim.log->may_lack;
+    break;
   }
 
   report.witness = ReportWitness(survey);
+  report.unaware_heir = UnawareHeirOf(survey.view.settings);
+  for (const auto& [id, reading] : survey.readings) {
+    if (reading.status.users) report.users = *reading.status.users;
+  }
   report.complete_through_ms = CompleteThrough(report.logs);
   report.entries_per_second = SumRate(survey, &Rates::entries);
+  report.cores = ReportCores(survey.view);
   report.stripes = ReportStripes(survey, claims);
   report.current = IsCurrent(report) && !report.etcd_is_old;
   if (report.source) report.source->lag.current = report.current;
@@ -489,8 +527,8 @@ Report BuildReport(const Survey& survey) {
   report.keeps_old_copy = std::ranges::any_of(settings.branches.all, IsOldCopy);
   report.branches_lack_space = MustGiveWay(survey.view, GiveWay::kBranchGrowth);
   report.branch_gaps = GapsOfBranches(survey);
-  report.backup = ReportBackup(survey, std::span(claims).first(settings.logs));
-  report.history = ReportHistory(survey, std::span(claims).first(settings.logs));
+  report.backup = ReportBackup(survey, std::span(claims).first(survey.view.log_count()));
+  report.history = ReportHistory(survey, std::span(claims).first(survey.view.log_count()));
   report.storage = ReportStorage(report.nodes, claims);
   report.storage.exhausted = !HasRoomForDeletes(survey.view);
   report.advice = Advise(report);

@@ -3,6 +3,7 @@
 // One cluster at one moment. An empty optional is a figure that is not known. A count that covers
 // only part of the cluster is a lower bound, and is left empty if that bound is 0.
 
+#include "cluster/members/placement/forecast.h"
 #include "front/status/survey.h"
 
 namespace harbor {
@@ -52,6 +53,9 @@ struct LogPeerReport {
   std::optional<std::string> problem;
   Obstacle obstacle = Obstacle::kOther;
   bool catching_up = false;
+  // By another node than the owner, while that gives no watermark.
+  std::optional<Position> relayed_watermark;
+  std::optional<int64_t> relayed_lag_ms;  // At most.
 };
 
 struct LogReport {
@@ -96,6 +100,8 @@ struct PeerReport {
   Filter filter;            // No other key is shipped to it.
   bool too_narrow = false;  // It holds fewer keys than that, until it is seeded again.
   std::optional<uint64_t> entries_behind;  // What would be lost now.
+  // If only relays speak for some logs: the most that any log's lag can be.
+  std::optional<int64_t> lag_at_most_ms;
   std::optional<double> bytes_per_second;
   std::optional<uint64_t> limit_bytes_per_second;  // For all servers together, if there is one.
 };
@@ -108,7 +114,7 @@ struct SourceReport {
   std::optional<int64_t> backlog_ms;
   std::optional<double> bytes_per_second;
   Filter filter;
-  bool is_set_aside = false;  // It has stored a primary's word by which it is not awaited.
+  std::optional<std::string> may_lack;  // Why it may lack confirmed writes.
 };
 
 struct StripeReport {
@@ -161,12 +167,20 @@ struct BackupReport {
   std::optional<int64_t> age_ms;
 };
 
+struct FailoverReading {
+  FailoverPolicy policy;
+  // Whether the heir would promote itself after a disaster now, or would report that.
+  std::optional<bool> ready;
+  std::optional<std::string> reason;  // If not.
+};
+
 struct WitnessReading {
   Address address;
   std::string heir;
   std::optional<bool> fenced;  // Whether a promotion of the heir would fence the primary now.
   std::optional<std::string> reason;  // If not.
   size_t nodes_without_lease = 0;
+  FailoverReading failover;
 };
 
 enum class Severity : uint8_t { kCritical, kWarning, kNote };
@@ -196,9 +210,14 @@ struct Report {
   std::optional<std::string> other_copies;  // What a primary may do in place of accepting a loss.
   std::optional<SourceReport> source;
   std::optional<WitnessReading> witness;
+  // The heir of a pact that was dropped by force, and that neither other site is known to have
+  // ended.
+  std::optional<std::string> unaware_heir;
+  std::vector<UserComparison> users;
   StripeReport stripes;
   RepairReport repair;
   StorageReport storage;
+  std::optional<Forecast> cores;
   HistoryReport history;
   std::optional<BackupReport> backup;  // If one was ever begun from this cluster.
   std::vector<std::string> branches;

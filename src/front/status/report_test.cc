@@ -60,6 +60,23 @@ TEST_F(ReportTest, ASmallSiteOfCopiesIsToldOfPowerCutsBeforehand) {
   EXPECT_EQ(AdviceOn("power-cut"), "");
 }
 
+TEST_F(ReportTest, ARelayBoundsTheLagOfASilentOwnersLogButDoesNotMakeItCurrent) {
+  const LogId log = Log(2).id;
+  const LogId served = Log(1).id;
+  Silence(2, Fault::kTimeout);
+  EXPECT_TRUE(Status()["peers"]["dr"]["lag_at_most_ms"].is_null());
+  Reading(0).status.relayed.emplace() = {{log, "dr", 90, 700}, {served, "dr", 5, 3000}};
+  Reading(1).status.relayed.emplace() = {{log, "dr", 80, 900}, {log, "removed", 99, 1}};
+  const Json status = Status();
+  const Json shipped = status["logs"][Raw(log)]["peers"]["dr"];
+  EXPECT_EQ(shipped["relayed_watermark"], 90);
+  EXPECT_TRUE(shipped["watermark"].is_null());
+  EXPECT_TRUE(status["logs"][Raw(served)]["peers"]["dr"]["relayed_watermark"].is_null());
+  EXPECT_EQ(status["peers"]["dr"]["lag_at_most_ms"], 700);
+  EXPECT_EQ(status["peers"]["dr"]["current"], false);
+  EXPECT_EQ(status["current"], false);
+}
+
 TEST_F(ReportTest, APrimaryThatHasLostKeysIsToldOfItsPeersFirst) {
   Log(2).open = false;
   Log(2).has_lost = true;

@@ -5,6 +5,7 @@
 #include <ranges>
 #include <sstream>
 
+#include "front/status/cores_report.h"
 #include "front/status/fence_report.h"
 #include "front/status/words.h"
 
@@ -72,6 +73,8 @@ std::string LagText(const Lag& lag) {
 std::string LossText(const PeerReport& peer) {
   if (peer.lag.logs_seeding > 0) return "all of each log that is still being seeded";
   if (peer.too_narrow) return "the keys outside its earlier filter, until it is reseeded";
+  if (peer.lag_at_most_ms)
+    return "at most the writes of the last " + SpanText(*peer.lag_at_most_ms);
   if (!peer.lag.worst_ms) return "unknown";
   if (peer.entries_behind == 0u) return "nothing";
   const std::string entries = peer.entries_behind
@@ -101,7 +104,10 @@ std::string PromotionText(const Report& report) {
   if (any_log([](const LogReport& log) { return log.writable == false; })) {
     return "not possible until enough nodes are up";
   }
-  if (source.is_set_aside) return "needs --force, since the primary does not wait for this copy";
+  if (source.may_lack) return fmt::format("needs --force, since {}", *source.may_lack);
+  if (report.witness && report.witness->reason) {
+    return fmt::format("needs --unfenced, since {}", *report.witness->reason);
+  }
   if (!source.backlog_ms || any_log([](const LogReport& log) { return log.problem.has_value(); }) ||
       !std::ranges::all_of(report.streams, &LogReport::open)) {
     return "would wait for the logs that are not served, or cannot commit";
@@ -244,13 +250,17 @@ std::string ReportScreen(const Report& report, bool color) {
              fmt::format("{} ({}, {}) at {}", report.cluster, NameOf(report.role.shown()),
                          NameOf(report.code), TimeText(report.time_ms)));
   ShowMirror(report, screen);
-  if (report.witness) screen.Row("Witness", WitnessText(*report.witness));
+  if (report.witness) {
+    screen.Row("Witness", WitnessText(*report.witness));
+    screen.Row("Failover", FailoverText(*report.witness));
+  }
   screen.Gap();
   ShowNodes(report, screen);
   ShowLogs(report, screen);
   ShowStripes(report, screen);
   screen.Row("Repair", RepairText(report));
   screen.Row("Disks", DiskText(report.storage));
+  if (report.cores && IsWorthShowing(*report.cores)) screen.Row("Cores", CoresText(*report.cores));
   if (report.history.keep_ms > 0) screen.Row("History", HistoryText(report.history));
   if (report.backup) {
     const std::optional<int64_t> age_ms = report.backup->age_ms;

@@ -76,7 +76,11 @@ void AddCluster(const Series& node, const View& view) {
              "Whether the cluster was the primary and has been replaced.");
   node.Gauge("harbor_cluster_witness", settings.witness.has_value(),
              "Whether the cluster has a witness.");
-  node.Gauge("harbor_cluster_logs", settings.logs, "Logs in the cluster.");
+  node.Gauge(
+      "harbor_cluster_automatic",
+      settings.witness && settings.witness->failover.mode == FailoverPolicy::Mode::kAutomatic,
+      "Whether the heir is to promote itself after a disaster.");
+  node.Gauge("harbor_cluster_logs", view.log_count(), "Logs in the cluster.");
   node.Gauge("harbor_cluster_data_blocks", settings.code.k, "Blocks needed to read a stripe.");
   node.Gauge("harbor_cluster_parity_blocks", settings.code.m, "Blocks that a stripe may lose.");
   const auto down = std::ranges::count_if(view.members, [](const auto& member) {
@@ -97,6 +101,10 @@ void AddNode(const Series& node, const NodeFigures& figures) {
              "Whether this node refuses commands for want of a lease.");
   node.Gauge("harbor_fence_ready", fence.obstacle == "",
              "Whether this node is in charge, and finds that a promotion would fence the primary.");
+  node.Gauge("harbor_failover_ready", fence.failover_obstacle == "",
+             "Whether this node is in charge, and finds that a disaster would promote the heir.");
+  node.Counter("harbor_failovers_reported_total", fence.failovers_reported,
+               "Times that this node would have promoted its cluster, but only reported that.");
   const auto shunned_for = [self](Symptom symptom) {
     return self != nullptr && self->slow && self->symptom == symptom;
   };
@@ -162,6 +170,18 @@ void AddLog(const Series& series, const LogStatus& log) {
     shipped.Gauge("harbor_peer_seeding", peer.seeding, "Whether the peer is being seeded.");
     shipped.Gauge("harbor_peer_stalled", !peer.problem.empty(),
                   "Whether something stops shipping. harbor status says what.");
+  }
+}
+
+void AddRelayed(const Series& node, const NodeStatus& status) {
+  if (!status.relayed) return;
+  for (const RelayedWatermark& relayed : *status.relayed) {
+    const Series shipped =
+        node.With("log", std::to_string(Raw(relayed.log))).With("peer", relayed.peer);
+    shipped.Gauge("harbor_relayed_watermark_position", relayed.position,
+                  "The watermark of another node's log, as far as this node knows.");
+    shipped.Gauge("harbor_relayed_lag_seconds", Seconds(std::optional(relayed.lag_at_most_ms)),
+                  "No entry above that watermark is older than this.");
   }
 }
 
@@ -285,6 +305,7 @@ std::string MetricsText(const NodeFigures& figures) {
   for (const LogStatus& log : status.logs) {
     AddLog(node.With("log", std::to_string(Raw(log.id))), log);
   }
+  AddRelayed(node, status);
   AddStripes(node, status, figures.view.settings.code);
   AddHistory(node, status);
   AddBackup(node, status);

@@ -4,6 +4,7 @@
 
 #include "cluster/members/placement/placement.h"
 #include "core/runtime/racers.h"
+#include "log/commit/warm_tails.h"
 
 namespace harbor {
 namespace {
@@ -65,11 +66,28 @@ Task<> Applier::Run() {
 
 Task<> Applier::OpenAndFollow() {
   failure_ = {};
+  StepTimes steps;
   co_await files_.LocateBorrowed();
-  engine_ = co_await engines_.Open(files_);
+  std::unique_ptr<Engine> engine = co_await engines_.Open(files_);
+  steps.Note("tables");
+  co_await AdoptWarmTail(*engine);
+  engine_ = std::move(engine);
   backlog_.NoteOpened(Now(), applied());
   progressed_.Notify();
-  co_await FirstOf(Follow(), Finish(failure_.Get()));
+  co_await FirstOf(Follow(std::move(steps)), Finish(failure_.Get()));
+}
+
+Task<> Applier::AdoptWarmTail(Engine& engine) {
+  WarmTails* tails = context_.node->warm_tails;
+  const DirectoryState& state = directory_.state();
+  if (tails == nullptr || !state.settings.TakesWrites() || state.seed.copying) co_return;
+  const Position flushed = engine.applied().position;
+  std::unique_ptr<WarmBuffer> buffer = co_await tails->Take(
+      {context_.claim.log(), context_.claim.epoch(), flushed, entries_.last(), state.history});
+  if (!buffer) co_return;
+  co_await engine.Adopt(std::move(buffer));
+  spdlog::info("log {} had {} entries applied ahead", Raw(context_.claim.log()),
+               engine.applied().position - flushed);
 }
 
 Task<> Applier::MeasureRate() {
@@ -121,7 +139,8 @@ Position Applier::Next() const {
 }
 
 // Clients wait for this after a takeover, so it reads the next entries while it applies the last.
-Task<> Applier::Replay() {
+Task<> Applier::Replay(StepTimes steps) {
+  const Position first = Next();
   const Position end = entries_.last();
   Gather<std::vector<RunPtr>> reading;
   const auto read = [&](Position from) {
@@ -131,15 +150,20 @@ Task<> Applier::Replay() {
     if (reading.pending() == 0) read(from);
     auto finished = co_await reading.Next();
     std::vector<RunPtr> runs = std::move(*finished->result);
+    steps.Note("read");
     from = runs.back()->last + 1;
     if (from <= end && !entries_.SeemsLargeAt(from)) read(from);
     co_await engine_->Apply(std::move(runs));
+    steps.Note("apply");
     progressed_.Notify();
   }
+  if (first > end) co_return;
+  spdlog::info("log {} replayed {} entries ({})", Raw(context_.claim.log()), end + 1 - first,
+               steps.Describe());
 }
 
-Task<> Applier::Follow() {
-  co_await Replay();
+Task<> Applier::Follow(StepTimes steps) {
+  co_await Replay(std::move(steps));
   broken_by_.reset();
   while (true) {
     while (Next() > entries_.last()) {

@@ -68,8 +68,9 @@ class Applier {
  private:
   Task<> Run();
   Task<> OpenAndFollow();
-  Task<> Replay();
-  Task<> Follow();
+  Task<> AdoptWarmTail(Engine& engine);
+  Task<> Replay(StepTimes steps);
+  Task<> Follow(StepTimes steps);
   Task<> MeasureRate();
   Task<> CloseOnceStuck();
   uint64_t TablePace(Priority priority) const;

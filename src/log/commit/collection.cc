@@ -80,7 +80,7 @@ Task<Collected> CollectAndReport(Cluster& cluster, Collect request,
     }
     if (answer.ok() || answer.Is(Fault::kFenced)) co_return std::move(*answer);
     on_failure(answer.error());
-    const Instant again = Now() + RetryPause(cluster.settings(), kRetryInterval, Now() - began);
+    const Instant again = Now() + RetryPause(cluster.view(), kRetryInterval, Now() - began);
     while (cluster.view().OwnerOf(request.stream).epoch == asked && Now() < again) {
       co_await cluster.changed().Wait(again);
     }

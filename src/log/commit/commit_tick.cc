@@ -18,15 +18,15 @@ constexpr Duration kLongestStretched = 16ms;
 constexpr int kMostQuietCommits = 3;
 constexpr int kShortBatches = 128;
 
-Instant SiteTickAfter(Instant time, Duration period, Duration site_ahead) {
-  return time + period - (time.time_since_epoch() + site_ahead) % period;
-}
-
 }  // namespace
 
 CommitTick::CommitTick(Duration shortest, std::shared_ptr<Load> load)
     : shortest_(shortest), load_(std::move(load)) {
   if (!load_->usual_commit) load_->usual_commit = shortest / 2;
+}
+
+Instant CommitTick::SiteTickAfter(Instant time, Duration period) const {
+  return time + period - (time.time_since_epoch() + load_->site_ahead) % period;
 }
 
 void CommitTick::SetCommitting(bool committing) {
@@ -42,7 +42,7 @@ void CommitTick::NoteOverlap(bool during_commit) {
 void CommitTick::NoteKeptJob(Instant kept_until) {
   NoteOverlap(/*during_commit=*/true);
   // The site's time may have moved a little since the sender was told.
-  if (!due_) due_ = SiteTickAfter(kept_until - Period() / 4, Period(), load_->site_ahead);
+  if (!due_) due_ = SiteTickAfter(kept_until - Period() / 4, Period());
 }
 
 void CommitTick::NoteBatch(size_t bytes) {
@@ -84,7 +84,7 @@ Duration CommitTick::Period() const {
 
 Instant CommitTick::Due(size_t waiting_bytes) {
   if (load_->paced_batches == 0 || shortest_ == 0s) return {};
-  if (!due_) due_ = SiteTickAfter(Now(), Period(), load_->site_ahead);
+  if (!due_) due_ = SiteTickAfter(Now(), Period());
   return waiting_bytes < kEnoughBytes ? *due_ : std::min(*due_, last_batch_ + shortest_);
 }
 

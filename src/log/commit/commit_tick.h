@@ -46,6 +46,7 @@ class CommitTick {
   void NoteBatch(size_t bytes);
   void NoteCommit(Duration took);
 
+  Instant SiteTickAfter(Instant time, Duration period) const;
   // Each is a multiple of the shorter ones.
   Duration Period() const;
   bool stretched() const { return load_->paced_batches > 0 && Period() > shortest_; }

@@ -6,6 +6,8 @@ namespace harbor {
 namespace {
 
 constexpr size_t kMostParts = 256;
+// Worth a commit whatever the pace.
+constexpr size_t kUnpacedBytes = 512 * kKiB;
 // A stall says nothing about the commits after it.
 constexpr Duration kLongestCountedCommit = 40ms;
 
@@ -76,10 +78,14 @@ Task<> Committer::AwaitIdle() {
 }
 
 Task<> Committer::Run() {
-  while (true) {
+  for (Instant began = Instant::min();;) {
     while (parts_.empty() || !parts_.front().ready()) {
       co_await ready_.Wait();
     }
+    while (Now() < began + pace_ && next_commit_bytes_ < kUnpacedBytes && room() > 0) {
+      co_await ready_.Wait(began + pace_);
+    }
+    began = Now();
     co_await CommitReady();
   }
 }
@@ -109,9 +115,11 @@ Task<> Committer::CommitReady() {
   } else {
     const Instant start = Now();
     const Position last = runs.back()->last;
+    const uint64_t began = proof_.NextMoment();
     // Committing at full width proves ownership too.
     co_await entries_.Append(std::move(chunks), std::move(runs));
     HARBOR_CHECK(entries_.last() >= last);
+    if (on_commit) on_commit(began, Now() - start);
     commit_time_ += (std::min(Now() - start, kLongestCountedCommit) - commit_time_) / 8;
   }
   for (; count > 0; --count) {

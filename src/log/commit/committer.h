@@ -33,6 +33,11 @@ class Committer {
   // A failure says that nothing of it took effect. If that is unknown, the log closes instead.
   Future<> Add(const Place& place, Part part);
   Task<> AwaitIdle();
+  // Small commits then begin at least this far apart.
+  void SetPace(Duration pace) { pace_ = pace; }
+
+  // Called after each commit, with the proof's moment from before it began.
+  std::function<void(uint64_t began, Duration took)> on_commit;
 
   bool idle() const { return parts_.empty(); }
   // Where the log will end once all that was added is committed.
@@ -67,6 +72,7 @@ class Committer {
   size_t last_commit_bytes_ = 0;  // Of the last to start.
   Applied added_;
   Duration commit_time_{};
+  Duration pace_{};
   Signal ready_;
   Signal moved_;
   Scope scope_;

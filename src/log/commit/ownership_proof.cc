@@ -7,6 +7,7 @@ namespace harbor {
 namespace {
 
 constexpr Duration kRetryPause = 10s;
+constexpr Duration kLongestSteadyGap = 20ms;
 
 }  // namespace
 
@@ -15,8 +16,34 @@ OwnershipProof::OwnershipProof(LogContext& context, Directory& directory, LogWri
       directory_(directory),
       writer_(writer),
       proved_under_(context.claim.etcd_runs()),
+      commit_gap_(2 * kLongestSteadyGap),
       rounds_([this] { return ProveOnce(); }) {
   scope_.Spawn(ProveAfterEtcdRestarts());
+}
+
+Task<> OwnershipProof::ProveAfter(uint64_t moment, Instant ask_at) {
+  while (!IsProvedAfter(moment) && Now() < ask_at) {
+    co_await proved_.Wait(ask_at);
+  }
+  if (!IsProvedAfter(moment)) co_await Prove();
+  HARBOR_CHECK(IsProvedAfter(moment));
+}
+
+void OwnershipProof::NoteProof(uint64_t began) {
+  proved_at_ = std::max(proved_at_, began);
+  proved_.Notify();
+}
+
+void OwnershipProof::NoteCommit(uint64_t began, Duration took) {
+  NoteProof(began);
+  const Duration gap = Now() - took - std::exchange(last_commit_began_, Now() - took);
+  commit_gap_ += (std::min(gap, 2 * kLongestSteadyGap) - commit_gap_) / 8;
+  commit_time_ += (std::min(took, kLongestSteadyGap) - commit_time_) / 8;
+}
+
+bool OwnershipProof::ExpectsCommitBy(Instant time) const {
+  const Instant ends = last_commit_began_ + commit_gap_ + commit_time_;
+  return commit_gap_ < kLongestSteadyGap && ends <= time && Now() < ends + commit_gap_;
 }
 
 // While the holders can still vouch, so that etcd's word counts again by the time they cannot.
@@ -33,8 +60,10 @@ Task<> OwnershipProof::ProveAfterEtcdRestarts() {
 
 Task<> OwnershipProof::ProveOnce() {
   EtcdRuns::Runs runs = context_.cluster.etcd_runs().known();
+  const uint64_t began = NextMoment();
   const Result<> proof = co_await Try(Round());
   if (proof.ok()) {
+    NoteProof(began);
     proved_under_ = std::move(runs);
     co_return;
   }

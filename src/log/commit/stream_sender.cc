@@ -89,35 +89,38 @@ Task<> StreamSender::Deliver(LogId stream) {
   const std::shared_ptr<Record> record = RecordOf(stream);
   const Instant sent_at = Now();
   const auto unanswered = record->unanswered.insert(sent_at);
-  Gather<Appended> call;
-  call.Add(0, Call(stream, parcels));
-
-  auto answer = co_await call.Next(sent_at + timer_.HedgeAfter());
-  if (!answer) {
-    // It may be this node that has stalled, with the answer in its socket.
-    co_await NextTurn();
-    answer = co_await call.Next(Now());
-  }
-  if (!answer) {
+  const auto hedge = [&] {
     std::ranges::for_each(parcels, std::bind_front(&StreamSender::SendOn, this));
-    answer = co_await call.Next(sent_at + GiveUpAfter());
-  }
-  for (uint32_t i = 0; i < parcels.size(); ++i) {
-    HARBOR_CHECK(parcels[i]->awaited > 0);
-    --parcels[i]->awaited;
-    if (answer && answer->result.ok() && !std::ranges::binary_search(answer->result->refused, i)) {
-      parcels[i]->landed.Set(true);
-    }
-    SendOn(parcels[i]);
-    HARBOR_CHECK(parcels[i]->landed.ready() || parcels[i]->awaited > 0);
-  }
-  if (!answer) answer = co_await call.Next();
+    return kNever;
+  };
+  bool is_given_up = false;
+  const auto give_up = [&] {
+    is_given_up = true;
+    Settle(parcels, nullptr);
+    return kNever;
+  };
+  Result<Appended> answer =
+      co_await AwaitOrHedge(Call(stream, parcels), sent_at + timer_.HedgeAfter(), hedge,
+                            sent_at + GiveUpAfter(), give_up);
+  if (!is_given_up) Settle(parcels, answer.ok() ? &*answer : nullptr);
   record->unanswered.erase(unanswered);
-  if (answer->result.ok()) {
+  if (answer.ok()) {
     NoteStage("stream_trip", Now() - sent_at);
     timer_.NoteReceipt(Now() - sent_at);
   } else {
     record->failed_until = Now() + kFailedFor;
+  }
+}
+
+void StreamSender::Settle(const Parcels& parcels, const Appended* answer) {
+  for (uint32_t i = 0; i < parcels.size(); ++i) {
+    HARBOR_CHECK(parcels[i]->awaited > 0);
+    --parcels[i]->awaited;
+    if (answer != nullptr && !std::ranges::binary_search(answer->refused, i)) {
+      parcels[i]->landed.Set(true);
+    }
+    SendOn(parcels[i]);
+    HARBOR_CHECK(parcels[i]->landed.ready() || parcels[i]->awaited > 0);
   }
 }
 

@@ -54,6 +54,8 @@ class StreamSender {
   std::optional<LogId> Choose(std::span<const LogId> streams);
   void SendOn(const std::shared_ptr<Parcel>& parcel);
   Task<> Deliver(LogId stream);
+  // For a message that is answered, or else has failed or is given up.
+  void Settle(const Parcels& parcels, const Appended* answer);
   Task<Appended> Call(LogId stream, const Parcels& parcels);
   Duration GiveUpAfter() const { return timer_.GiveUpAfter(has_many_logs_); }
 

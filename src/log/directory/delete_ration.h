@@ -14,7 +14,7 @@ class DeleteRation {
 
   bool IsUsedUp(const NodeShare& node) const {
     if (!was_short_ || HasRoom(cluster_)) return false;
-    return taken_ >= node.disk_reserve() / kRationsInReserve / cluster_.settings().logs;
+    return taken_ >= node.disk_reserve() / kRationsInReserve / cluster_.view().log_count();
   }
 
   // All three are in bytes of entries.

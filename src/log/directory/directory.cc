@@ -21,8 +21,8 @@ Bytes NoEdits() { return Pack(std::vector<Edit>{}); }
 // With a larger k, m silent nodes can hide no directory in any case.
 bool NeedsRollCall(Code code) { return code.k <= code.m; }
 
-Duration RoundOfTurns(const Settings& settings) {
-  return std::max(kShortestRoundOfTurns, kRollCallTurn * settings.logs);
+Duration RoundOfTurns(const View& view) {
+  return std::max(kShortestRoundOfTurns, kRollCallTurn * view.log_count());
 }
 
 // Whether a new one would account for a node that this one cannot.
@@ -225,11 +225,11 @@ bool Directory::LetsHeirsGoFirst(Instant last_sound) const {
 Task<> Directory::WatchHolders() {
   const View& view = context_.cluster.view();
   Instant turn = Now() + kShortestRoundOfTurns +
-                 kRollCallTurn * Raw(context_.claim.log()) % RoundOfTurns(view.settings);
+                 kRollCallTurn * Raw(context_.claim.log()) % RoundOfTurns(view);
   for (Instant last_sound = Now();;) {
     co_await SleepUntil(NextTick(250ms));
     if (Now() >= turn) {
-      turn = Now() + RoundOfTurns(view.settings);
+      turn = Now() + RoundOfTurns(view);
       if (IsOutdated(state().roll_call, view)) Abandon();
     }
     const bool is_sound = writer_->Sound();

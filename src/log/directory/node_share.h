@@ -13,6 +13,7 @@ namespace harbor {
 class CensusTree;
 class NewcomerDesk;
 class StreamSender;
+class WarmTails;
 
 // What the logs of one node share, so that its memory does not grow with their number.
 struct NodeShare {
@@ -25,6 +26,7 @@ struct NodeShare {
   CensusTree* census = nullptr;
   NewcomerDesk* newcomers = nullptr;
   StreamSender* sender = nullptr;
+  WarmTails* warm_tails = nullptr;
   std::function<uint64_t()> disk_free = [] { return UINT64_MAX; };
   DemandShares tails;
   JointCommits marks;

@@ -18,6 +18,8 @@ struct LogOptions {
   size_t tail_bytes = 16 * kMiB;       // Of recent entries kept in memory.
   size_t all_tails_bytes = 64 * kMiB;  // Shared by the logs of a node, by their rates.
   size_t census_fanout = 16;           // How many nodes a census asks through one. See CensusTree.
+  // A primary's log keeps its heir warm once a takeover would have to replay so many entries.
+  uint64_t warm_from_entries = 2000;
   // Whether a standby lets landers confirm small batches. Without, its reads are quicker, but each
   // batch waits for its log's owner and costs k+m messages. See journal/landing.md.
   bool landing = true;

@@ -65,6 +65,7 @@ Executor::Executor(LogContext& context, Directory& directory, LogEntries& entrie
       committer_(context, entries, proof, turn),
       large_turn_(context, applier, work_),
       scope_(context.CloseOnError()) {
+  committer_.on_commit = std::bind_front(&OwnershipProof::NoteCommit, &proof_);
   scope_.Spawn(Run());
   scope_.Spawn(WatchForStalls());
 }
@@ -358,9 +359,11 @@ Task<> Executor::CommitAndAnswer(Committer::Place place, RunPtr run, Instant sho
     std::ranges::for_each(started, &Promise<Position>::MayTakeEffect);
   };
   const Instant began = Now();
+  const Position last = run ? run->last : 0;
   const Future<> committed = committer_.Add(place, {.run = std::move(run), .on_start = on_start});
   const Result<> certain = co_await committed.Outcome();
   tick_.NoteCommit(Now() - began);
+  if (certain.ok() && last != 0 && !started.empty()) co_await departures_.Await(last);
   // Whatever a client does next, on any node, must get no earlier time. A commit usually takes
   // longer than this.
   if (Now() < shown_at) {

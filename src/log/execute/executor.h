@@ -2,6 +2,7 @@
 
 #include "log/commit/commit_tick.h"
 #include "log/commit/committer.h"
+#include "log/commit/departures.h"
 #include "log/commit/large_turn.h"
 #include "log/execute/fetcher.h"
 #include "log/execute/log_clock.h"
@@ -32,6 +33,8 @@ class Executor {
   bool stopped() const { return stopped_; }
   // Whether a client's write has begun, and may still get a certain answer.
   bool HasWritesUnderWay() const { return (executing_ || jobs_in_commits_ > 0) && !stall_; }
+  Departures& departures() { return departures_; }
+  const CommitTick& tick() const { return tick_; }
   LogClock& clock() { return clock_; }
   const LogClock& clock() const { return clock_; }
 
@@ -100,6 +103,7 @@ class Executor {
   Fetcher fetcher_;
   SweepGate gate_{std::bind_front(&Fetcher::Add, &fetcher_)};
   Committer committer_;
+  Departures departures_;
   LargeTurn large_turn_;
   Signal batch_ended_;
   Credit small_reads_{0};

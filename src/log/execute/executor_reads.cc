@@ -1,7 +1,7 @@
 #include <algorithm>
 
 #include "log/execute/executor.h"
-#include "log/state/large_rows.h"
+#include "log/execute/read_run.h"
 #include "log/takeover/takeover.h"
 
 namespace harbor {
@@ -11,18 +11,11 @@ constexpr size_t kNodeReadsAtOnce = 64;
 constexpr size_t kLeastReadsAtOnce = 8;
 // No read waits for a commit that has been in flight for this long.
 constexpr Duration kStuckCommit = 1s;
+constexpr Duration kLongestWaitForCommit = 10ms;
 constexpr Duration kLongestWaitForState = 30s;
 
 Error ExpiryIsNotCommitted() {
   return {Fault::kUnavailable, "a key's expiry cannot be committed while writing is paused"};
-}
-
-bool RunUnlessStopped(Job& job, Transaction& transaction) try {
-  PrefetchFor(job, transaction);
-  job.Run(transaction);
-  return true;
-} catch (const NeedsThread&) {
-  return false;
 }
 
 }  // namespace
@@ -75,24 +68,26 @@ Task<std::optional<Position>> Executor::ReadIn(Credit& line, std::shared_ptr<Job
   const Position last = entries_.last();
   // Every entry after `last` will be at least as new as this.
   const WallMs next_entry_ms = uncommitted_.empty() ? clock_ms : uncommitted_.front();
-  co_await proof_.Prove();
-  // Each read takes a thread. Logs have their own lines, so one that cannot read holds up no other.
+  // If a commit is to be the proof, the job runs meanwhile. Nothing of it is shown before.
+  const uint64_t arrived = proof_.NextMoment();
+  const Instant ask_at = Now() + kLongestWaitForCommit;
+  if (job->is_patient) proof_.NotePatientRead();
+  if (!job->is_patient || !proof_.ExpectsCommitBy(ask_at)) co_await proof_.Prove();
+  // A read may take a thread. Logs have their own lines, so one that cannot read holds up no other.
   line.SetLimit(std::max(kLeastReadsAtOnce, kNodeReadsAtOnce / context_.node->logs));
-  const Credit::Loan reading_now = co_await line.Take();
+  Credit::Loan reading_now = co_await line.Take();
   auto snapshot = context_.unsure.Guard(co_await applier_.SnapshotFrom(last, give_up));
   const Applied at = snapshot->applied();
   // A seed may have begun meanwhile.
   check_whole(at.position);
   const WallMs settled_ms = std::max(next_entry_ms, at.time_ms);
-  const auto [done, expiry_ms, told_ms] =
-      co_await BlockingOnTables([job, snapshot = std::move(snapshot), may_stop, settled_ms,
-                                 now = clock_.TimeForRead(at.position, clock_ms, is_primary)] {
-        const LargeRowTurn turn(may_stop);
-        const auto reading =
-            Reading::Create(snapshot, now, may_stop ? std::optional(settled_ms) : std::nullopt);
-        const bool done = RunUnlessStopped(*job, reading->transaction());
-        return std::tuple(done, reading->latest_expiry_seen(), reading->time_told());
-      });
+  const auto [done, expiry_ms, told_ms] = co_await RunRead(
+      job, std::move(snapshot), clock_.TimeForRead(at.position, clock_ms, is_primary),
+      may_stop ? std::optional(settled_ms) : std::nullopt);
+  if (!proof_.IsProvedAfter(arrived)) {
+    reading_now.reset();
+    co_await proof_.ProveAfter(arrived, ask_at);
+  }
   context_.unsure.RequireTimeReached(expiry_ms, at.position);
   // A stuck commit may yet renew the key.
   if (expiry_ms > settled_ms) throw ExpiryIsNotCommitted();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "log/format/past_edits.h"
+#include "log/format/unnamed_losses.h"
 
 namespace harbor {
 namespace {
@@ -249,7 +250,12 @@ bool DirectoryState::KeptKeyAt(BytesView key, Position position) const {
 
 bool DirectoryState::MayHaveForkedBy(Position position) const {
   const auto follows_fork = [&](const Term& term) {
-    return term.first <= position && (term.era > 1 || history.HasLossAfter(term.first - 1));
+    if (term.first > position) return false;
+    // A standby knows of its source's losses only by the terms that it remembers.
+    const bool is_unsure =
+        !term.tags.empty() && term.first > 1 &&
+        (&term == &history.terms.front() || MayHideLossAfter(history, term.first - 1));
+    return is_unsure || term.era > 1 || history.HasLossAfter(term.first - 1);
   };
   // A dropped branch may have had this one's addresses, and have forked anywhere.
   if (fork) return true;
@@ -274,6 +280,7 @@ void DirectoryState::Empty() {
     }
   }
   emptied.dropped = dropped;
+  emptied.family = family;
   emptied.Recount();
   *this = std::move(emptied);
 }

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 
+#include "core/base/log_map.h"
 #include "log/format/edit.h"
 #include "log/format/lineage.h"
 #include "log/format/roll_call.h"
@@ -59,6 +60,9 @@ struct DirectoryState {
   // The first and last positions that it dropped, the last few times that it went back. No reader
   // goes on from one of them unwarned.
   Added<std::deque<std::pair<Position, Position>>> dropped;
+  // The records of its children, and its own if it is one. Invariant: `recover` can reach every log
+  // from the first ones, and each says itself whether it has taken its slots.
+  Added<Splits::Children> family;
 
   // These follow from the rest, and are not stored.
   uint64_t log_bytes = 0;  // Of the segments.
@@ -80,7 +84,7 @@ struct DirectoryState {
   bool MayHaveForkedBy(Position position) const;
   // Whether no filter took that key out of the entry there.
   bool KeptKeyAt(BytesView key, Position position) const;
-  // Leaves only the settings, what was dropped, and the files of the pins.
+  // Leaves only the settings, the family, what was dropped, and the files of the pins.
   void Empty();
   // Sets the fields that are not stored.
   void Recount();
@@ -96,7 +100,7 @@ struct DirectoryState {
                 rewind_to, widening, committed, grant, ancestors, trimmed_for, accepted_end,
                 sole_source, scrubbed_through_ms, retired, retired, retired, retired, retired,
                 retired, retired, roll_call, leads, suspects, past, mishaps, fork, peer_evidence,
-                catch_up, damaged, owed, dropped);
+                catch_up, damaged, owed, dropped, family);
 };
 
 // Whether a log with this directory, ending at `last`, has all of its seed.

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "log/format/unnamed_losses.h"
+
 namespace harbor {
 namespace {
 
@@ -31,6 +33,21 @@ TEST(DirectoryState, AnEarlierBranchMayHaveForkedBeforeThisOne) {
   state.AddTerm({.first = 1, .id = TermId{1}, .era = 1});
   state.fork.emplace().position = 8;
   EXPECT_TRUE(state.MayHaveForkedBy(1));
+}
+
+TEST(DirectoryState, AStandbysLogMayHaveForkedWhereNoTermTells) {
+  const auto state_with = [](Position oldest, TermId second) {
+    DirectoryState state;
+    state.AddTerm(
+        {.first = oldest, .id = NewTermId({}, 1ULL << 40), .era = 1, .tags = {ClusterId{1}}});
+    state.AddTerm({.first = 9, .id = second, .era = 1, .tags = {ClusterId{1}}});
+    return state;
+  };
+  const TermId names_losses = NewTermId({}, 1ULL << 41);
+  EXPECT_FALSE(state_with(1, names_losses).MayHaveForkedBy(100));
+  EXPECT_TRUE(state_with(4, names_losses).MayHaveForkedBy(5)) << "it has forgotten earlier terms";
+  EXPECT_FALSE(state_with(1, TermId{3}).MayHaveForkedBy(8));
+  EXPECT_TRUE(state_with(1, TermId{3}).MayHaveForkedBy(9)) << "0.4.0 may have written that term";
 }
 
 TEST(DirectoryState, ALogMayHaveForkedFromItsFirstPromotionOrLossOn) {

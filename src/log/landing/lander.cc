@@ -24,6 +24,9 @@ constexpr size_t kSparseDivisor = 8;
 // Less than this part of an extent, such as idle logs' heartbeats, is not worth keeping more for.
 constexpr size_t kFewSealedExtents = 2;
 constexpr size_t kLeftoverDivisor = 128;
+// Between commits of a peer's batches, which come as often as that peer commits. See
+// journal/shipping-before-replying.md.
+constexpr Duration kPaceForPeers = 5ms;
 constexpr Duration kRemindTick = 10ms;
 constexpr Duration kTrimInterval = 500ms;
 constexpr Duration kLagCountsFor = 1s;
@@ -123,7 +126,8 @@ std::optional<Error> Lander::WhyNotTake(const NewPiece& batch) {
   if (!context.writable()) return Error(Fault::kUnavailable, context.standing.Describe());
   if (!HasRoom(context.cluster)) return Error(Fault::kNoSpace, "the cluster's disks are full");
   const LogId log = batch.piece.log;
-  if (Raw(log) >= state().settings.logs) return Error(Fault::kInvalid, "there is no such log");
+  if (Raw(log) >= context.cluster.view().log_count())
+    return Error(Fault::kInvalid, "there is no such log");
   if (batch.piece.chunk.bytes.size() > kMaxPieceBytes) {
     return Error(Fault::kInvalid, "this batch is not for a lander");
   }
@@ -200,15 +204,18 @@ Task<Position> Lander::Commit(const std::vector<Piece>& pieces) {
 }
 
 Task<> Lander::CommitBatches() {
-  while (true) {
+  for (Instant began = Instant::min();;) {
     while (waiting_.empty()) {
       co_await arrived_.Wait();
     }
-    if (const Instant due = std::max(from_owners_.AwaitsUntil(), from_peers_.AwaitsUntil());
+    const Duration pace = waiting_.front().term != TermId{} ? kPaceForPeers : 0s;
+    if (const Instant due =
+            std::max({from_owners_.AwaitsUntil(), from_peers_.AwaitsUntil(), began + pace});
         Now() < due && waiting_bytes_ < kMaxRecordBytes) {
       co_await arrived_.Wait(due);
       continue;
     }
+    began = Now();
     const auto turn = co_await committing_.Lock();
     // One commit takes all that came during the last, or slow commits would cap the stream's rate.
     std::vector<Piece> pieces;

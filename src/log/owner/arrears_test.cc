@@ -9,6 +9,9 @@ TEST(Arrears, SilenceOnlySuspendsThem) {
   Arrears arrears(10);
   EXPECT_TRUE(arrears.PutOffReads(5));
   arrears.NoteSilence(5);
+  // Not before it knows that no earlier owner was told of a loss.
+  EXPECT_TRUE(arrears.PutOffReads(5));
+  arrears.NoteLack({});
   EXPECT_FALSE(arrears.PutOffReads(5));
   EXPECT_TRUE(arrears.PutOffReads(6));
   arrears.NoteWord(5);
@@ -18,6 +21,7 @@ TEST(Arrears, SilenceOnlySuspendsThem) {
 
 TEST(Arrears, TheSourcesEndBoundsADoubtUntilItsWordComes) {
   Arrears arrears(kOwesUnknown);
+  arrears.NoteLack({});
   arrears.NoteSilence(5);
   EXPECT_FALSE(arrears.PutOffReads(6));
   arrears.NoteSourceEnd(100);

@@ -4,19 +4,25 @@ namespace harbor {
 
 bool GrantRequests::MayGrant() const {
   const DirectoryState& state = directory_.state();
-  // A standby's takeover forgets a term that has no entries in the log's own extents. And `recover`
-  // looks only there for signs of a later owner.
+  // `recover` looks only in the log's own extents for signs of a later owner.
   return context_.writable() && IsWhole(state, entries_.last()) &&
-         entries_.stored() > state.trimmed.position &&
-         state.history.terms.back().first <= entries_.stored();
+         entries_.stored() > state.trimmed.position && HasStoredLastTerm();
+}
+
+bool GrantRequests::HasStoredLastTerm() const {
+  return directory_.state().history.terms.back().first <= entries_.stored();
 }
 
 Task<> GrantRequests::StoreAndDropGrant() {
   const Position shown = entries_.last();
   co_await entries_.Store();
   HARBOR_CHECK(entries_.stored() >= shown);
+  co_await DropGrant().Get();
+}
+
+Future<> GrantRequests::DropGrant() {
   ++next_serial_;
-  co_await directory_.Commit({.grant = Grant{}}).Get();
+  return directory_.Commit({.grant = Grant{}});
 }
 
 Collect GrantRequests::For(LogId stream, bool live, Duration remind) {

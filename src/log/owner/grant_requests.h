@@ -15,10 +15,14 @@ class GrantRequests {
 
   // Whether the log's own extents have enough for it to go on in streams.
   bool MayGrant() const;
+  // Whether they have an entry of its last term. A standby's takeover forgets a term that has none.
+  bool HasStoredLastTerm() const;
   GrantId next_id() const { return {context_.claim.epoch(), next_serial_}; }
   // Stores all that the log has, and then takes the grant out of the directory. Nothing more may
   // be shown under it from the call on.
   Task<> StoreAndDropGrant();
+  // The second half. Edits that follow at once share its commit.
+  Future<> DropGrant();
 
   // It opens the grant if that is `live` and the lander is proven, and otherwise closes it.
   Collect For(LogId stream, bool live, Duration remind);

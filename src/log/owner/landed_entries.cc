@@ -33,12 +33,14 @@ LandedEntries::LandedEntries(LogContext& context, Directory& directory, LogEntri
       directory_(directory),
       entries_(entries),
       applier_(applier),
+      proof_(proof),
       turn_(turn),
       arrears_(arrears),
       requests_(context, directory, entries, proof),
       own_(context, directory, entries, requests_, turn),
       offered_(grant() && !grant().is_own()),
       catching_up_([this] { return CatchUpOnce(); }),
+      storing_(context.CloseOnError()),
       scope_(context.CloseOnError()) {
   scope_.Spawn(Run());
   scope_.Spawn(RevokeWhenDue());
@@ -74,6 +76,24 @@ Task<> LandedEntries::UntilReached(Position position) {
   }
 }
 
+Task<Position> LandedEntries::ConfirmDurable() {
+  co_await CatchUp();
+  // What is collected after the proof may have landed after an heir's revocation.
+  const Position shown = entries_.last();
+  const bool has_landed = grant() && !grant().is_own() && entries_.stored() >= narrow_through_;
+  co_await proof_.Prove();
+  if (context_.standing.IsHeldUp() && entries_.stored() < entries_.last()) {
+    Fail(Fault::kUnavailable, "the peer cannot commit: {}", context_.standing.Describe());
+  }
+  if (!has_landed) {
+    co_await entries_.Store();
+  } else if (storing_.size() == 0) {
+    // A new term is likely to follow, and must wait for this.
+    storing_.Spawn(entries_.Store());
+  }
+  co_return std::max(shown, entries_.stored());
+}
+
 void LandedEntries::Remind() {
   reminded_ = true;
   work_.Notify();
@@ -91,7 +111,8 @@ void LandedEntries::Remind(LogId stream) {
 Grant LandedEntries::Offer() {
   HARBOR_CHECK(turn_.locked() && !revoking_);
   if (!MayLand()) return {};
-  if (offered_) return grant();
+  // A takeover drops a grant with its empty term, so nothing may land under it yet.
+  if (offered_) return requests_.HasStoredLastTerm() ? grant() : Grant{};
   wants_grant_ = true;
   work_.Notify();
   return {};
@@ -101,20 +122,71 @@ Task<> LandedEntries::Revoke() {
   HARBOR_CHECK(turn_.locked());
   co_await own_.End();
   if (!grant()) co_return;
-  revoking_ = true;
-  offered_ = false;
-  // A grant that is half closed can neither be used nor replaced. The next owner sorts it out.
-  if (const auto done = co_await Try(DrainAndDropGrant()); !done.ok()) CloseLog(done.error());
+  if (!revoking_) co_await OrCloseLog(Drain());
+  co_await EndRevocation(requests_.StoreAndDropGrant());
+}
+
+Task<> LandedEntries::DrainForNewTerm() {
+  HARBOR_CHECK(turn_.locked() && grant() && !grant().is_own() && !revoking_);
+  scope_.Spawn(MeetLanders(SharedStreamsFor(context_.cluster.view(), sender_)));
+  return OrCloseLog(Drain());
+}
+
+Task<> LandedEntries::BeginTerm(Edit edit) {
+  HARBOR_CHECK(turn_.locked() && edit.term);
+  if (revoking_) return EndRevocation(ReplaceGrant(std::move(edit)));
+  return Finish(directory_.Commit(std::move(edit)).Get());
+}
+
+// Three edits in one record, each of which a release before this can replay.
+Task<> LandedEntries::ReplaceGrant(Edit new_term) {
+  HARBOR_CHECK(drained_ == grant().id && entries_.stored() == entries_.last());
+  const TermId term = new_term.term->id;
+  std::vector<LogId> streams = SharedStreamsFor(context_.cluster.view(), sender_);
+  // An heir of an earlier release would forget an empty term, and keep its grant.
+  const bool may_grant =
+      directory_.state().settings.level >= FormatLevel::kContinuity && MayGrant() &&
+      std::ranges::all_of(streams, [this](LogId one) { return requests_.HasHeardLanderOf(one); });
+  std::ignore = requests_.DropGrant();
+  Future<> last = directory_.Commit(std::move(new_term));
+  if (may_grant) last = RecordGrant(term, sender_, std::move(streams));
+  co_await last.Get();
+  if (may_grant) Remind();
+}
+
+// So that the next grant can name them, and opens with one more call.
+Task<> LandedEntries::MeetLanders(std::vector<LogId> streams) {
+  Gather<Collected> answers;
+  for (const LogId stream : streams) {
+    if (grant().Names(stream) || requests_.HasHeardLanderOf(stream)) continue;
+    answers.Add(Raw(stream), CollectOnce(context_.cluster, RequestFor(stream, Round::kBackground)));
+  }
+  while (auto answer = co_await answers.Next()) {
+    if (!answer->result.ok()) continue;
+    requests_.NoteLander(static_cast<LogId>(answer->tag), answer->result->context);
+  }
+  if (co_await requests_.ProveToNewLanders()) Remind();
+}
+
+// A grant that is half closed can neither be used nor replaced. The next owner sorts it out.
+Task<> LandedEntries::OrCloseLog(Task<> step) {
+  if (const auto done = co_await Try(std::move(step)); !done.ok()) CloseLog(done.error());
+}
+
+Task<> LandedEntries::EndRevocation(Task<> record) {
+  co_await OrCloseLog(std::move(record));
+  HARBOR_CHECK(entries_.stored() == entries_.last());
   revoking_ = false;
   unserved_since_.reset();
 }
 
-Task<> LandedEntries::DrainAndDropGrant() {
+Task<> LandedEntries::Drain() {
+  revoking_ = true;
+  offered_ = false;
   co_await CollectAll(Round::kLinearizable);
   // What lands later has no receipt, and once the grant is gone no heir would find it.
   drained_ = grant().id;
-  co_await requests_.StoreAndDropGrant();
-  HARBOR_CHECK(entries_.stored() == entries_.last());
+  co_await entries_.Store();
 }
 
 std::optional<std::string> LandedEntries::WhyUnsound() const {
@@ -189,7 +261,7 @@ Task<> LandedEntries::Run() {
     const bool all_answered = co_await CollectFrom(streams, Round::kBackground);
     // A stream that was never created could not be taken over below full width, and so nor could
     // this log.
-    if (wants_grant_ && all_answered) co_await MakeGrant(sender, streams);
+    if (wants_grant_ && all_answered && !grant()) co_await MakeGrant(sender, streams);
     if (co_await requests_.ProveToNewLanders()) reminded_ = true;
     if (wants_grant_ && !reminded_) co_await Sleep(kGrantRetryInterval);
     wants_grant_ = false;
@@ -203,14 +275,18 @@ bool LandedEntries::MayGrant() const {
 Task<> LandedEntries::MakeGrant(NodeId sender, std::vector<LogId> streams) {
   const auto turn = co_await turn_.Lock();
   if (grant() || !MayGrant()) co_return;
-  const DirectoryState& state = directory_.state();
-  Grant made{requests_.next_id(), state.history.terms.back().id, std::move(streams)};
+  co_await RecordGrant(directory_.state().history.terms.back().id, sender, std::move(streams))
+      .Get();
+  reminded_ = true;
+}
+
+Future<> LandedEntries::RecordGrant(TermId term, NodeId sender, std::vector<LogId> streams) {
+  Grant made{requests_.next_id(), term, std::move(streams)};
   for (const LogId stream : made.streams) {
     made.since.push_back(requests_.LanderOf(stream));
   }
   granted_for_ = sender;
-  co_await directory_.Commit({.grant = std::move(made)}).Get();
-  reminded_ = true;
+  return directory_.Commit({.grant = std::move(made)});
 }
 
 Collect LandedEntries::RequestFor(LogId stream, Round round) {
@@ -242,6 +318,7 @@ Task<bool> LandedEntries::CollectFrom(std::vector<LogId> streams, Round round) {
   }
   size_t answered = 0;
   size_t open = 0;
+  bool at_full_width = true;
   std::vector<Chunk> pool;
   while (auto answer = co_await answers.Next()) {
     if (answer->result.Is(Fault::kFenced)) *answer->result;
@@ -255,11 +332,14 @@ Task<bool> LandedEntries::CollectFrom(std::vector<LogId> streams, Round round) {
     }
     ++answered;
     open += collected.open ? 1 : 0;
+    at_full_width &= collected.writable;
     requests_.NoteLander(streams[answer->tag], collected.context);
     context_.unsure.NoteAnswer(streams[answer->tag], collected.context, collected.unsure);
     std::ranges::move(collected.chunks, std::back_inserter(pool));
     // What lands under an own grant after its takeover may be unknown to a later heir.
-    if (grant() == asked && !asked.is_own()) co_await Absorb(TakeFollowing(pool, entries_.last()));
+    if (grant() == asked && !asked.is_own()) {
+      co_await Absorb(TakeFollowing(pool, entries_.last()), at_full_width);
+    }
   }
   if (asked && open == streams.size() && grant() == asked && !revoking_) offered_ = true;
   if (answered == streams.size()) unserved_since_.reset();
@@ -269,7 +349,7 @@ Task<bool> LandedEntries::CollectFrom(std::vector<LogId> streams, Round round) {
   co_return answered == streams.size();
 }
 
-Task<> LandedEntries::Absorb(std::vector<Chunk> chunks) {
+Task<> LandedEntries::Absorb(std::vector<Chunk> chunks, bool at_full_width) {
   size_t bytes = 0;
   for (const Chunk& chunk : chunks) {
     bytes += chunk.bytes.size();
@@ -288,6 +368,7 @@ Task<> LandedEntries::Absorb(std::vector<Chunk> chunks) {
     bytes_collected_ += part.chunk.bytes.size();
   }
   entries_.Absorb(std::move(landed));
+  if (!at_full_width) narrow_through_ = entries_.last();
 }
 
 }  // namespace harbor

@@ -19,6 +19,9 @@ class LandedEntries {
   Task<> CatchUp();
   // Returns once the log reaches `position`, or has caught up and does not.
   Task<> CatchUpTo(Position position);
+  // Catches up, and yields an end that is committed at full width, here or in the grant's streams.
+  // Every later owner will find it. What has only landed is stored soon.
+  Task<Position> ConfirmDurable();
   // Collects soon.
   void Remind();
   // The same, and from this stream even if the grant does not name it.
@@ -31,6 +34,12 @@ class LandedEntries {
   // Closes the grant, stores all that has landed, and records that. Waits for the landers. Needs
   // the turn. If it fails, the log closes.
   Task<> Revoke();
+  // Revoke, without the record. The caller keeps the turn until BeginTerm or Revoke has made that.
+  Task<> DrainForNewTerm();
+  bool is_revoking() const { return revoking_; }
+  // Commits an edit that adds a source's term. If a grant is drained, the same commit ends it, and
+  // usually makes the term's. Needs the turn, and the term's first entry must follow.
+  Task<> BeginTerm(Edit edit);
   // Ends an own grant soon, for good, so that an heir needs no stream.
   void PrepareToLeave() { own_.Retire(); }
   // Why nothing may be confirmed for this log just now, if that is so.
@@ -52,12 +61,17 @@ class LandedEntries {
   const Grant& grant() const { return directory_.state().grant; }
   Task<> Run();
   Task<> MakeGrant(NodeId sender, std::vector<LogId> streams);
+  Future<> RecordGrant(TermId term, NodeId sender, std::vector<LogId> streams);
+  Task<> MeetLanders(std::vector<LogId> streams);
   bool NamesOtherStreams() const;
   bool MayGrant() const;
   bool MayLand() const;
   bool MayLackALander() const;
   Task<> RevokeWhenDue();
-  Task<> DrainAndDropGrant();
+  Task<> Drain();
+  Task<> ReplaceGrant(Edit new_term);
+  Task<> OrCloseLog(Task<> step);
+  Task<> EndRevocation(Task<> record);
   [[noreturn]] void CloseLog(const Error& reason);
   Task<> CatchUpOnce();
   // Yields whether every lander answered.
@@ -65,13 +79,14 @@ class LandedEntries {
   Task<bool> CollectFrom(std::vector<LogId> streams, Round round);
   void HeedDoubt(LogId stream, Epoch doubted_in);
   Collect RequestFor(LogId stream, Round round);
-  Task<> Absorb(std::vector<Chunk> chunks);
+  Task<> Absorb(std::vector<Chunk> chunks, bool at_full_width);
   Task<> UntilReached(Position position);
 
   LogContext& context_;
   Directory& directory_;
   LogEntries& entries_;
   Applier& applier_;
+  OwnershipProof& proof_;
   Mutex& turn_;
   Arrears& arrears_;
   std::map<LogId, Epoch> doubts_heeded_;  // Of each stream, below full width.
@@ -83,6 +98,8 @@ class LandedEntries {
   bool revoking_ = false;
   GrantId drained_;  // The last grant from which nothing more may be absorbed.
   GrantId voided_;   // The last that a lander has called void.
+  // Entries through here may have come from a lander below full width, which shows torn stripes.
+  Position narrow_through_ = entries_.last();
   Stripes stripes_ = Stripes::kReadable;
   std::optional<Instant> unserved_since_;  // Every collection since has lacked a granted stream.
   bool reminded_ = false;
@@ -91,6 +108,7 @@ class LandedEntries {
   Signal work_;
   Signal suspicion_;
   SharedRounds catching_up_;
+  Scope storing_;
   Scope scope_;
 };
 

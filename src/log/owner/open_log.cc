@@ -1,6 +1,7 @@
 #include "log/owner/open_log.h"
 
 #include "cluster/members/records/pact_rules.h"
+#include "log/format/step_back.h"
 #include "log/owner/waking.h"
 #include "log/takeover/new_term.h"
 
@@ -22,8 +23,13 @@ const PeerEvidence* FindEvidence(const DirectoryState& state, std::string_view p
 // Whether clients must be refused, since a standby may have been promoted. Heartbeats go on.
 bool LacksLease(OpenLog& open_log) {
   LogContext& context = open_log.context;
-  const Pact* pact = PactToObey(open_log.state().settings, context.cluster.settings());
-  return pact != nullptr && context.cluster.lease().Left(pact->number) == Duration{} &&
+  const Settings& bound = open_log.state().settings;
+  const PactLease& lease = context.cluster.lease();
+  const Pact* pact = PactToObey(bound, context.cluster.settings());
+  if (lease.presumed() && bound.witness) {
+    return lease.Left((pact != nullptr ? *pact : *lease.presumed()).number) == Duration{};
+  }
+  return pact != nullptr && lease.Left(pact->number) == Duration{} &&
          context.first_lease.Left(pact->number) == Duration{};
 }
 
@@ -64,7 +70,12 @@ class OpenLog::Served final : public ServedLog {
 
   Future<Position> Read(std::shared_ptr<Job> job) override {
     if (closed()) return Gone<Position>();
+    ++open_log_->reads;
     return Start(open_log_->scope, ReadCaughtUp(std::move(job)));
+  }
+
+  Instant TickAfter(Instant time, Duration period) const override {
+    return closed() ? Instant{} : open_log_->executor.tick().SiteTickAfter(time, period);
   }
 
   std::shared_ptr<KeyWaiters> waiters() override {
@@ -81,6 +92,18 @@ class OpenLog::Served final : public ServedLog {
   Task<Position> ConfirmLast() override {
     if (closed()) return Gone<Position>().Get();
     return Start(open_log_->scope, ConfirmSureLast()).Get();
+  }
+
+  std::optional<uint64_t> ExpectProof() override {
+    if (closed()) return std::nullopt;
+    const OwnershipProof& proof = open_log_->proof;
+    if (!proof.ExpectsCommitBy(kNever) && !proof.HasPatientReads()) return std::nullopt;
+    if (!settings().TakesWrites() || open_log_->context.unsure.since()) return std::nullopt;
+    return open_log_->proof.NextMoment();
+  }
+
+  bool IsProvedAfter(uint64_t moment) const override {
+    return !closed() && open_log_->proof.IsProvedAfter(moment);
   }
 
   Task<std::vector<RunPtr>> ReadLog(Position from, size_t byte_limit, Priority priority) override {
@@ -232,7 +255,7 @@ OpenLog::OpenLog(LogContext& own_context, TakenOver taken, EngineFactory& engine
   add_landed = [this](Pointer::Ends& ends) {
     if (!state().grant.is_own()) return;
     ends.grant_is_spent = entries.stored() == entries.last();
-    if (ends.grant_is_spent || state().settings.level < FormatLevel::kSafeguards) return;
+    if (ends.grant_is_spent) return;
     if (auto landed = entries.Unstored(kMostLandedBytesInEtcd)) ends.landed = std::move(*landed);
   };
 }
@@ -282,7 +305,16 @@ Position OpenLog::MayHaveConfirmed(std::string_view peer) const {
 }
 
 bool OpenLog::IsInArrears() const {
-  return state().settings.TakesEntries() && arrears.PutOffReads(entries.last());
+  if (!state().settings.TakesEntries()) return false;
+  return arrears.PutOffReads(entries.last()) || (arrears.lack() && Lacks(*arrears.lack()));
+}
+
+bool OpenLog::Lacks(const KnownLack& told) const {
+  const Position last = entries.last();
+  if (last >= told.confirmed || !state().settings.TakesEntries() || !whole()) return false;
+  const Term* term = state().history.At(last);
+  const bool is_accepted = state().accepted_end && last <= *state().accepted_end;
+  return term != nullptr && !is_accepted && told.AppliesTo(ReignOf(*term), last);
 }
 
 const PeerEvidence* OpenLog::EvidenceOf(std::string_view peer) const {

@@ -39,6 +39,9 @@ class OpenLog : public LogStore {
   Position MayHaveConfirmed(std::string_view peer) const;
   // Whether it is a standby that puts reads off for its `arrears`.
   bool IsInArrears() const;
+  // Whether it is a standby that is short of what it was `told`, by a loss that nobody has
+  // accepted.
+  bool Lacks(const KnownLack& told) const;
   // Null unless the directory has some of the cluster that has this name now.
   const PeerEvidence* EvidenceOf(std::string_view peer) const;
   // As it last told this owner or an earlier one. Null if that is not known.
@@ -66,6 +69,7 @@ class OpenLog : public LogStore {
   LogEntries entries;
   Mutex turn;  // Held by whoever is adding to the log, or changing who may.
   Signal receipts_wanted;
+  uint64_t reads = 0;  // Of clients, which placement counts as load.
   std::map<std::string, Filter, std::less<>> peer_filters;  // As told to this owner.
   Arrears arrears{OwedBy(state())};
   Applier applier;

@@ -100,7 +100,7 @@ bool OwnGrant::NeedsCompany() const {
 
 std::span<const LogId> OwnGrant::Wanted() const {
   if (retired_ || !directory_.state().settings.TakesWrites()) return {};
-  if (NeedsCompany() && directory_.state().settings.logs == 1) return {};
+  if (NeedsCompany() && context_.cluster.view().log_count() == 1) return {};
   // A branch that is dropped has no owner left to free its batches.
   if (IsBranchLog(context_.claim.log())) return {};
   return context_.node->sender->wanted();

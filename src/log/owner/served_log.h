@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/members/records/view.h"
+#include "log/format/relayed_watermark.h"
 #include "log/state/job.h"
 
 namespace harbor {
@@ -23,6 +24,8 @@ class ServedLog {
   // Runs a job that only reads, beside other jobs, on a state that has all committed before the
   // call.
   virtual Future<Position> Read(std::shared_ptr<Job> job) = 0;
+  // The next multiple of `period` on the clock by which commits begin, if it has one.
+  virtual Instant TickAfter(Instant /*time*/, Duration /*period*/) const { return {}; }
 
   // Where clients wait for its keys to change.
   virtual std::shared_ptr<KeyWaiters> waiters() = 0;
@@ -31,6 +34,10 @@ class ServedLog {
   virtual Position committed() const = 0;
   // The last committed position, linearizably.
   virtual Task<Position> ConfirmLast() = 0;
+  // For a caller that will wait anyway. If ownership is likely to be proved meanwhile, this
+  // names the present moment, and `committed` is confirmed once IsProvedAfter says so.
+  virtual std::optional<uint64_t> ExpectProof() { return std::nullopt; }
+  virtual bool IsProvedAfter(uint64_t /*moment*/) const { return false; }
 
   // Committed entries from `from` on: about `byte_limit` at most, at least one if there is one.
   // Throws kNotFound below the first retained entry.
@@ -69,6 +76,19 @@ class ServedLog {
   virtual Signal& watermark_moved() = 0;
 };
 
+// What this node knows of the watermarks of other nodes' logs.
+class RelayedWatermarks {
+ public:
+  virtual ~RelayedWatermarks() = default;
+
+  // It may fall, or become empty, from one call to the next.
+  virtual std::optional<RelayedWatermark> Find(LogId log, std::string_view peer) const = 0;
+  // The node that hears the receipts of the log's present owner. Null if none does.
+  virtual const Member* RelayOf(LogId log) const = 0;
+  // Notified when any may have risen.
+  virtual Signal& moved() = 0;
+};
+
 // The logs of this node.
 class LogRouter {
  public:
@@ -83,6 +103,8 @@ class LogRouter {
   virtual std::shared_ptr<ServedLog> Find(LogId log) = 0;
   // Set while this node's takeover of the log waits for other nodes.
   virtual std::optional<Wait> WaitOf(LogId /*log*/) const { return std::nullopt; }
+  // Null for a branch.
+  virtual RelayedWatermarks* relayed() { return nullptr; }
   virtual const View& view() const = 0;
   virtual NodeId self() const = 0;
   // Whether this node is of a primary that serves on a lease, and has none.

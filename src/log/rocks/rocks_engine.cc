@@ -29,7 +29,9 @@ struct RocksNode {
   // A merge of the largest rows holds about ten of them.
   std::shared_ptr<ThreadCredit> large_merges = std::make_shared<ThreadCredit>(kMaxValueBytes / 2);
   DemandShares buffers;     // By what each engine has lately put in them.
-  size_t frozen_bytes = 0;  // Of all engines.
+  size_t frozen_bytes = 0;  // Of all engines, as is the next.
+  size_t active_bytes = 0;
+  size_t warm_bytes = 0;  // These have only the room that the engines leave.
   Signal thawed;
   std::vector<std::future<void>> closing;
 };
@@ -51,6 +53,45 @@ constexpr Duration kStuckFlush = 1s;
 // A read recurses through the frozen buffers, and a takeover replays them.
 constexpr size_t kMostFrozen = 16;
 
+class RocksWarmBuffer final : public WarmBuffer {
+ public:
+  explicit RocksWarmBuffer(std::shared_ptr<RocksNode> node) : node_(std::move(node)) {}
+  ~RocksWarmBuffer() override { node_->warm_bytes -= bytes_; }
+
+  Task<bool> Apply(std::vector<std::shared_ptr<const Run>> runs) override {
+    size_t bytes = 0;
+    for (const auto& run : runs) {
+      if (first == 0) first = run->first;
+      HARBOR_CHECK(run->first == first || run->first == end.position + 1);
+      end = {run->last, run->last_time_ms};
+      bytes += run->entries.size();
+    }
+    if (!HasRoomFor(bytes)) co_return false;
+    co_await Blocking([buffer = rows, runs = std::move(runs)] {
+      for (const auto& run : runs) {
+        buffer->Apply(run->entries);
+      }
+    });
+    node_->warm_bytes += rows->bytes() - std::exchange(bytes_, rows->bytes());
+    co_return HasRoomFor(0);
+  }
+
+  const std::shared_ptr<WriteBuffer> rows = std::make_shared<WriteBuffer>(0);
+  Position first = 0;
+  Applied end;
+
+ private:
+  // The owner's flush takes a while, so this outgrows a full buffer. It is flushed as one.
+  bool HasRoomFor(size_t bytes) const {
+    return bytes_ + bytes <= node_->buffer_bytes * 3 / 2 &&
+           node_->warm_bytes + node_->active_bytes + node_->frozen_bytes + bytes <=
+               node_->all_buffers_bytes;
+  }
+
+  const std::shared_ptr<RocksNode> node_;
+  size_t bytes_ = 0;
+};
+
 // Writes go to a buffer in memory. A full buffer is frozen, and then stored as one table. Reads see
 // the active buffer over the frozen ones over the tables.
 class RocksEngine final : public Engine {
@@ -68,6 +109,7 @@ class RocksEngine final : public Engine {
     keeper_.reset();
     bridge_->Close();
     Thaw(frozen_bytes_);
+    SetActiveBytes(0);
     std::erase_if(node_->closing, [](const std::future<void>& closed) {
       return closed.wait_for(0s) == std::future_status::ready;
     });
@@ -110,6 +152,13 @@ class RocksEngine final : public Engine {
         }
       });
     }
+  }
+
+  Task<> Adopt(std::unique_ptr<WarmBuffer> buffer) override {
+    const auto& warm = dynamic_cast<const RocksWarmBuffer&>(*buffer);
+    HARBOR_CHECK(writes_ == 0 && !writing_ && warm.first == applied_.position + 1);
+    active_ = warm.rows;
+    co_await Write(0, warm.end, [spans = spans_] { spans->NoteUnknownRows(); });
   }
 
   bool HasRoomForLargeRun() const override {
@@ -247,6 +296,10 @@ class RocksEngine final : public Engine {
     node_->thawed.Notify();
   }
 
+  void SetActiveBytes(size_t bytes) {
+    node_->active_bytes += bytes - std::exchange(active_bytes_, bytes);
+  }
+
   // `fill` adds about `bytes` to the active buffer, and owns all it touches.
   template <class Fill>
   Task<> Write(size_t bytes, Applied end, Fill fill) {
@@ -267,7 +320,7 @@ class RocksEngine final : public Engine {
     applied_ = end;
     ++writes_;
     demand_.Add(active_->bytes() - active_bytes_, node_->all_buffers_bytes);
-    active_bytes_ = active_->bytes();
+    SetActiveBytes(active_->bytes());
     active_view_ = active_->TakeView();
     snapshot_.reset();
     FreezeIfDue();
@@ -297,7 +350,7 @@ class RocksEngine final : public Engine {
   void StartBuffer(size_t expected_rows) {
     active_ = std::make_shared<WriteBuffer>(expected_rows);
     active_view_ = active_->TakeView();
-    active_bytes_ = 0;
+    SetActiveBytes(0);
     dirty_ = freeze_wanted_ = false;
   }
 
@@ -393,6 +446,10 @@ Task<std::unique_ptr<Engine>> RocksEngineFactory::Open(FileStore& files) {
   auto engine = std::make_unique<RocksEngine>(node_, files);
   co_await engine->Open(files);
   co_return engine;
+}
+
+std::unique_ptr<WarmBuffer> RocksEngineFactory::NewWarmBuffer() {
+  return std::make_unique<RocksWarmBuffer>(node_);
 }
 
 Task<> RocksEngineFactory::Warm(FileStore& files) {

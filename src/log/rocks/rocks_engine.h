@@ -35,6 +35,7 @@ class RocksEngineFactory final : public EngineFactory {
 
   Task<std::unique_ptr<Engine>> Open(FileStore& files) override;
   Task<> Warm(FileStore& files) override;
+  std::unique_ptr<WarmBuffer> NewWarmBuffer() override;
 
   // From now on, the cache and the write buffers have these parts of their usual sizes.
   void ScaleMemory(double cache_share, double buffers_share);

@@ -16,6 +16,38 @@ TEST_F(RocksTest, OpensWithoutChangingAFile) {
   EXPECT_EQ(store_.changes, changes);
 }
 
+TEST_F(RocksTest, AnAdoptedBufferGivesTheStateThatAReplayWould) {
+  MakeTables(2);
+  std::unique_ptr<WarmBuffer> warm = factory_.NewWarmBuffer();
+  for (int i = 0; i < 20; ++i) {
+    ASSERT_TRUE(loop_.Run(warm->Apply({Set(std::to_string(i % 7), 100), ChangeHashes(5)})));
+  }
+  auto engine = Open();
+  loop_.Run(engine->Adopt(std::move(warm)));
+  EXPECT_EQ(engine->applied().position, 42);
+  ExpectExact(engine->TakeSnapshot());
+  loop_.Run(engine->Apply({ChangeHashes(5)}));
+  loop_.Run(engine->Flush());
+  engine.reset();
+  ExpectExact(Open()->TakeSnapshot());
+}
+
+TEST_F(RocksTest, WarmBuffersHaveOnlyTheRoomThatIsLeft) {
+  const auto values_that_fit = [this](WarmBuffer& warm) {
+    size_t count = 0;
+    while (loop_.Run(warm.Apply({Set(std::to_string(count), 100 * kKiB)}))) {
+      ++count;
+    }
+    return count;
+  };
+  std::unique_ptr<WarmBuffer> first = factory_.NewWarmBuffer();
+  // Of 4 MiB for all buffers, and 2 MiB for one of an engine's.
+  EXPECT_EQ(values_that_fit(*first), 30);
+  EXPECT_EQ(values_that_fit(*factory_.NewWarmBuffer()), 10);
+  first.reset();
+  EXPECT_EQ(values_that_fit(*factory_.NewWarmBuffer()), 30);
+}
+
 TEST_F(RocksTest, RefusesAMissingTableOrADamagedManifest) {
   MakeTables(3);
   const FakeFileStore::Files whole = store_.files;

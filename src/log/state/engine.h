@@ -115,6 +115,16 @@ class FileStore {
   virtual Task<> Remove(std::string name) = 0;
 };
 
+// Entries of another node's log that are applied in memory, in case this node inherits the log.
+class WarmBuffer {
+ public:
+  virtual ~WarmBuffer() = default;
+
+  // Applies committed runs that follow on from the last. One call at a time. Yields false if the
+  // node's own logs leave no room. After that, an error or a cancellation, it must be dropped.
+  virtual Task<bool> Apply(std::vector<std::shared_ptr<const Run>> runs) = 0;
+};
+
 // The key-value state of one log. RocksDB, or the simulator's stand-in. After any error it is
 // unusable and must be opened again. Its destructor does not block, and ends all use of its files.
 class Engine {
@@ -124,6 +134,9 @@ class Engine {
   // Applies committed runs that follow on from applied(). One call at a time; waits when memory is
   // full. Cancelling it, or Load, leaves the engine unusable.
   virtual Task<> Apply(std::vector<std::shared_ptr<const Run>> runs) = 0;
+  // As Apply of the buffer's runs, but at once. It must be from this engine's factory, and come
+  // before any other change.
+  virtual Task<> Adopt(std::unique_ptr<WarmBuffer> /*buffer*/) { co_return; }
   // Whether a run with one value of the largest size, and small ones after it, are likely to be
   // applied without waiting. It becomes true as flushes end.
   virtual bool HasRoomForLargeRun() const { return true; }
@@ -164,6 +177,8 @@ class EngineFactory {
   // Fetches what will speed up the reads of an engine that is soon to be opened here, on these
   // tables or on most of them. Changes no file.
   virtual Task<> Warm(FileStore& /*files*/) { co_return; }
+  // Null if its engines adopt none.
+  virtual std::unique_ptr<WarmBuffer> NewWarmBuffer() { return nullptr; }
 };
 
 }  // namespace harbor

@@ -54,6 +54,8 @@ class Job {
   Duration tick{};  // Set with that: the same holds again so much later.
   // Set by a sender that had the job during the last commit, and has kept it until such a moment.
   Instant kept_until{};
+  // Set by the sender of a read that may wait some milliseconds for a commit to be its proof.
+  bool is_patient = false;
 };
 
 // Has the transaction fetch the job's rows side by side.

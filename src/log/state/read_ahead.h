@@ -36,6 +36,7 @@ class ReadAhead final : public Snapshot {
   }
   void Walk(BytesView from, BytesView to, const RowVisitor& visit,
             const GapVisitor& gap) const override {
+    if (on_loop) throw NeedsThread();
     if (!ScanFetched(from, to, visit)) base_->Walk(from, to, visit, gap);
   }
   void WalkBack(BytesView from, BytesView to, const RowVisitor& visit,
@@ -43,7 +44,10 @@ class ReadAhead final : public Snapshot {
     if (on_loop) throw NeedsThread();
     base_->WalkBack(from, to, visit, gap);
   }
-  uint64_t EstimateRows(RowKind kind) const override { return base_->EstimateRows(kind); }
+  uint64_t EstimateRows(RowKind kind) const override {
+    if (on_loop) throw NeedsThread();
+    return base_->EstimateRows(kind);
+  }
 
   bool on_loop = false;  // If so, the snapshot is asked only what it knows at once.
 

@@ -6,6 +6,7 @@ namespace {
 
 // Some hundredths of a second's work.
 constexpr uint64_t kMostRowsOfShortRead = 1 << 16;
+constexpr uint64_t kMostRowsOnLoop = 256;
 constexpr size_t kBytesPerRow = 512;
 
 class SnapshotReading final : public Reading, private KeyReader {
@@ -20,6 +21,10 @@ class SnapshotReading final : public Reading, private KeyReader {
   }
 
   Transaction& transaction() override { return *this; }
+  void SetOnLoop(std::shared_ptr<const Prefetched> rows) override {
+    snapshot_.on_loop = rows != nullptr;
+    snapshot_.Use(std::move(rows));
+  }
   WallMs latest_expiry_seen() const override { return latest_expiry_seen_; }
   WallMs time_told() const override { return time_told_; }
 
@@ -40,7 +45,8 @@ class SnapshotReading final : public Reading, private KeyReader {
   // A read that may be stopped has one of the few places for short ones.
   void PassOver(uint64_t rows, size_t bytes) override {
     rows_passed_ += rows + bytes / kBytesPerRow;
-    if (stop_after_ms_ && rows_passed_ > kMostRowsOfShortRead) throw NeedsThread();
+    const uint64_t most = snapshot_.on_loop ? kMostRowsOnLoop : kMostRowsOfShortRead;
+    if (stop_after_ms_ && rows_passed_ > most) throw NeedsThread();
   }
 
   void SetString(BytesView, BytesView, Deadline) override { Refuse(); }

@@ -16,6 +16,9 @@ class Reading {
   virtual ~Reading() = default;
 
   virtual Transaction& transaction() = 0;
+  // While it has `rows`, which are of its snapshot, a read that could wait or take long throws
+  // NeedsThread.
+  virtual void SetOnLoop(std::shared_ptr<const Prefetched> rows) = 0;
   // The latest sure end of a deadline that hid a key, or 0. The log must reach it before a reply is
   // shown, or an owner with a slower clock could bring the key back.
   virtual WallMs latest_expiry_seen() const = 0;

@@ -123,10 +123,14 @@ std::optional<Position> UnnamedLoss(const DirectoryState& state, Position last) 
   return went_on && !state.history.HasLossAfter(after) ? state.accepted_end : std::nullopt;
 }
 
-// Brings the terms and settings of a log that ends at `last` up to date.
-void BeginEpoch(const LogContext& context, DirectoryState& state, Position last) {
+// Brings the terms and settings of a log up to date. Its own extents end at `last`, and what has
+// landed under its grant at `landed`, which is 0 if nothing follows them.
+void BeginEpoch(const LogContext& context, DirectoryState& state, Position last, Position landed) {
   if (context.consent()) state.accepted_end = last;
-  state.DropTermsAfter(last);
+  const Position end = std::max(last, landed);
+  state.DropTermsAfter(end);
+  // It was made with a term that got no entry, so no receipt has named it.
+  if (state.grant && state.grant.term != state.history.IdAt(end)) state.grant = {};
   const Settings latest = context.cluster.settings().OfLog(context.claim.log());
   const bool may_bind = context.consent().loss == AcceptedLoss::kWholeLog ||
                         !IsPromotedUnfilled(context, state, last);
@@ -137,6 +141,17 @@ void BeginEpoch(const LogContext& context, DirectoryState& state, Position last)
     if (const auto after = UnnamedLoss(state, last))
       term.id = IdThatNamesLoss(*after, Raw(term.id));
     state.AddTerm(term);
+  }
+}
+
+// For a cluster that was given its map. It changes no record that it has, since etcd only routes.
+void AdoptFamily(const LogContext& context, DirectoryState& state) {
+  const LogId log = context.claim.log();
+  for (const auto& [id, child] : context.cluster.view().splits.children()) {
+    if (id != log && child.parent != log) continue;
+    HARBOR_CHECK(context.cluster.settings().level >= FormatLevel::kContinuity);
+    if (!state.family) state.family.emplace();
+    state.family->try_emplace(id, child);
   }
 }
 
@@ -162,7 +177,8 @@ Task<TakenOver> OpenForWrites(LogContext& context, Inheritance found, Writer fir
   const Position landed = found.landed.empty() ? 0 : found.landed.back().last;
   state.committed = std::max(segment.last, context.unsure.SureThrough(landed));
   context.SetMark(state.committed);
-  BeginEpoch(context, state, segment.last);
+  BeginEpoch(context, state, segment.last, landed);
+  AdoptFamily(context, state);
   RecordLossOfStream(context, !found.pointer, state);
 
   std::optional<Extent> inherited;

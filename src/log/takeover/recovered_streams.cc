@@ -38,7 +38,7 @@ Task<bool> MayBeOfReturnedDisk(Cluster& cluster, const Lineage& ancestors, const
            std::ranges::count(list.copies, taken.last, &StoredCopy::id) > 0;
   };
   if (std::ranges::none_of(ancestors, is_listed)) co_return false;
-  const uint32_t logs = cluster.settings().logs;
+  const uint32_t logs = cluster.view().log_count();
   for (uint32_t log = 0; log < logs;) {
     MetaStore::Transaction read;
     while (log < logs && read.get.size() < kPointersAtOnce) {
@@ -55,7 +55,7 @@ Task<bool> MayBeOfReturnedDisk(Cluster& cluster, const Lineage& ancestors, const
 Task<> CloseOnDoubtedStream(LogContext& context, Lineage ancestors) {
   Cluster& cluster = context.cluster;
   if (EpochsOfStreams(cluster.view(), ancestors).empty()) co_return;
-  Backoff retries = BackoffAmong(cluster.settings().logs, 1s);
+  Backoff retries = BackoffAmong(cluster.view().log_count(), 1s);
   while (true) {
     const std::map<LogId, Epoch> seen = EpochsOfStreams(cluster.view(), ancestors);
     auto doubt = co_await Try(FindDoubtedStream(cluster, ancestors));

@@ -260,7 +260,7 @@ Task<> AwaitRecoveredStreams(LogContext& context, const Lineage& ancestors) {
 // for streams whose pointers are as old. It fills in `ancestors` meanwhile.
 Task<> WatchForWitness(LogContext& context, const Lineage& ancestors, const Pointer& pointer) {
   while (true) {
-    co_await Sleep(std::max(kLookAgainInterval, kWatchPerLog * context.cluster.settings().logs));
+    co_await Sleep(std::max(kLookAgainInterval, kWatchPerLog * context.cluster.view().log_count()));
     auto looked = co_await Try(RequireNoWitness(context, LineageOf(pointer, ancestors)));
     if (context.closed()) *looked;
   }

@@ -12,7 +12,6 @@ constexpr Duration kAskAnother = 250ms;
 constexpr Duration kAskAnotherPerNode = 2ms;
 constexpr Duration kKeepChoicesPerNode = 25ms;
 constexpr Duration kDoorInterval = 3s;
-constexpr Duration kMoveWait = 400ms;
 constexpr Duration kLongestMoveWait = 2s;
 constexpr Duration kSilenceWait = 200ms;
 
@@ -179,30 +178,11 @@ Task<Location> PeerLink::AskAtAnyAddress(Peer peer, LogId log) {
 Task<PeerLink::Move> PeerLink::AwaitMove(Peer peer, LogId log, Epoch past) {
   const Instant next_try = Now() + kSinkIsLate;
   const auto wait_ms =
-      static_cast<uint16_t>(std::min(LateAfter(kMoveWait), kLongestMoveWait) / 1ms);
+      static_cast<uint16_t>(std::min(LateAfter(kWaitAtPeer), kLongestMoveWait) / 1ms);
   auto found = co_await Try(Find(std::move(peer), {log, past, wait_ms}));
   if (found.ok() && !found->owner.empty() && found->epoch > past) co_return {true, *found};
   co_await SleepUntil(next_try);
   co_return {.answered = found.ok()};
-}
-
-void PeerLink::SeekLander(const Peer& peer, LogId stream) {
-  if (!std::exchange(landers_[stream].sought, true)) scope_.Spawn(LocateLander(peer, stream));
-}
-
-Task<> PeerLink::LocateLander(Peer peer, LogId stream) {
-  KnownLander& known = landers_.at(stream);
-  const Instant next_try = Now() + kSinkIsLate;
-  auto found = co_await Try(Find(std::move(peer), {stream, known.epoch, kMoveWait / 1ms}));
-  // The peer may have been replaced, so an earlier epoch is news too.
-  if (found.ok() && !found->owner.empty() &&
-      (found->epoch != known.epoch || found->owner != known.address)) {
-    co_await Connect(found->Owner());
-    known = {found->owner, found->epoch};
-    co_return;
-  }
-  co_await SleepUntil(next_try);
-  known.sought = false;
 }
 
 void PeerLink::ProbeEarly(LogId log) {
@@ -244,9 +224,10 @@ Task<> PeerLinks::KeepDoors() {
   }
 }
 
-Task<> PeerLink::Connect(Callee node) {
-  const CallOptions as_a_batch{Priority::kCommit, contacts_->patience()};
-  const auto answer = co_await Try(cluster_.network().Call(node, Locate{}, as_a_batch));
+Task<> PeerLink::Connect(Callee node) { std::ignore = co_await Try(AskAsABatch(node, {})); }
+
+Task<Location> PeerLink::AskAsABatch(const Callee& node, LogId log) {
+  return cluster_.network().Call(node, Locate{log}, {Priority::kCommit, contacts_->patience()});
 }
 
 Task<> PeerLink::ConnectToSink(Peer peer, LogId log) {

@@ -8,6 +8,8 @@
 #include "mirror/link/bundler.h"
 #include "mirror/link/copy_budget.h"
 #include "mirror/link/first_contacts.h"
+#include "mirror/link/landers.h"
+#include "mirror/link/link_room.h"
 #include "mirror/link/link_window.h"
 #include "mirror/sites/abandoned_pause.h"
 #include "mirror/sites/peer_addresses.h"
@@ -28,6 +30,8 @@ inline bool IsStranger(const Peer& peer, const Location& location) {
 
 // A sink whose answer takes this long may have died.
 constexpr Duration kSinkIsLate = 250ms;
+// How long a question waits at the peer for a log to move.
+constexpr Duration kWaitAtPeer = 400ms;
 
 // This cluster, as a sink is told of it.
 Origin OriginFrom(const Cluster& cluster);
@@ -85,21 +89,14 @@ class PeerLink {
   // These make the connections that shipping will need, which takes several round trips. A failure
   // is left for the shipper to find.
   Task<> Connect(Callee node);
+  // Connect, which also tells where that node has the log.
+  Task<Location> AskAsABatch(const Callee& node, LogId log);
   Task<> ConnectToSink(Peer peer, LogId log);
-  struct KnownLander {
-    Address address;  // Empty until one is connected.
-    Epoch epoch{};
-    bool sought = false;
-    // All of the node's logs avoid it together, or they would need two messages a tick.
-    Epoch late_in{};
-    Instant late_until{};
-  };
-  KnownLander& LanderOf(LogId stream) { return landers_[stream]; }
-  // Looks for a moment whether the stream has another lander, and connects to that.
-  void SeekLander(const Peer& peer, LogId stream);
+  Landers& landers() { return landers_; }
   ShipRounds& rounds() { return rounds_; }
   Bundler& bundler() { return bundler_; }
   LinkWindow& window() { return window_; }
+  LinkRoom& room() { return room_; }
   CopyBudget& copies() { return copies_; }
   // Waits until `bytes` may be sent. Logs get their turns in the order that they ask.
   Task<> Spend(uint64_t bytes_per_second, size_t bytes);
@@ -115,7 +112,6 @@ class PeerLink {
   Task<> AwaitEndOfSilence(const Peer& peer);
   Task<> Knock(Callee node);
   void EndSilence();
-  Task<> LocateLander(Peer peer, LogId stream);
 
   Cluster& cluster_;
   const std::shared_ptr<FirstContacts> contacts_;
@@ -135,11 +131,12 @@ class PeerLink {
   Mutex spending_;
   Credit large_batches_{3, 6};
   LinkWindow window_;
+  LinkRoom room_;
   CopyBudget copies_;
   std::map<LogId, EarlyProbe> early_probes_;
-  std::map<LogId, KnownLander> landers_;
   ShipRounds rounds_{cluster_.clock()};
   Bundler bundler_{cluster_.network(), rounds_};
+  Landers landers_{*this};
   Scope scope_;
 };
 

@@ -27,6 +27,7 @@ void ShipRounds::Open(Duration interval, Duration commit_tick) {
 }
 
 Task<> ShipRounds::Await(Waiter waiter) {
+  skipped_.reset();
   if (Now() >= joinable_until_) Open(waiter.interval, waiter.commit_tick);
   const Instant begins_at = begins_at_;
   const auto grew = std::make_shared<Signal*>(&waiter.grew);

@@ -8,7 +8,6 @@
 #include "log/format/step_back.h"
 #include "log/takeover/takeover.h"
 #include "log/takeover/witnesses.h"
-#include "mirror/loss/known_lack.h"
 #include "mirror/sites/following.h"
 #include "mirror/wire/admission.h"
 
@@ -85,7 +84,7 @@ Task<Recalled> KeepAsking(Cluster& cluster, PeerLink& link, Peer peer, Recall re
       Result<Recalled>& result = answer->result;
       if (result.ok() || result.Is(Fault::kRefused)) co_return std::move(*result);
     }
-    const Duration pause = RetryPause(cluster.settings(), kRetryAfterFailure, asked_at - began);
+    const Duration pause = RetryPause(cluster.view(), kRetryAfterFailure, asked_at - began);
     co_await SleepUntil(asked_at + std::min(pause, kPatience / 2));
   }
 }
@@ -250,7 +249,7 @@ bool HasWaivedClaims(const OpenLog& open_log, const std::string& name,
 
 // Yields whether any of `peers` was silent.
 Task<bool> AskAgain(OpenLog& open_log, PeerLinks& links, std::vector<Peer> peers, Duration patience,
-                    const std::set<ClusterId>& agreeing, LackRecorder& lacks) {
+                    const std::set<ClusterId>& agreeing, LackKeeper& lacks) {
   LogContext& context = open_log.context;
   const DirectoryState& state = open_log.state();
   const Role role = state.settings.role.shown();
@@ -287,7 +286,7 @@ Task<bool> AskAgain(OpenLog& open_log, PeerLinks& links, std::vector<Peer> peers
 }
 
 // Gives the source's answer, or its silence, to the log's arrears.
-Task<> AskAboutArrears(OpenLog& open_log, PeerLinks& links, LackRecorder& lacks) {
+Task<> AskAboutArrears(OpenLog& open_log, PeerLinks& links, LackKeeper& lacks) {
   const DirectoryState& state = open_log.state();
   Arrears& arrears = open_log.arrears;
   const Position last = open_log.entries.last();
@@ -411,14 +410,13 @@ Task<Recollection> AskPeersAbout(Cluster& cluster, PeerLinks& links, LogId log,
   co_return best;
 }
 
-Task<> HeedLateWitnesses(OpenLog& open_log, PeerLinks& links,
+Task<> HeedLateWitnesses(OpenLog& open_log, PeerLinks& links, LackKeeper& lacks,
                          std::function<std::vector<Peer>()> forked) {
   Position seen = 0;
   Instant may_ask_at{};
   Duration patience = kPatience;
   const Position inherited = open_log.entries.last();
   std::set<ClusterId> agreeing;
-  LackRecorder lacks(open_log.context.cluster.meta(), open_log.id());
   while (true) {
     NoteAgreeing(open_log, inherited, agreeing);
     const Settings& settings = open_log.state().settings;
@@ -442,17 +440,19 @@ Task<> HeedLateWitnesses(OpenLog& open_log, PeerLinks& links,
   }
 }
 
-Task<> SeeArrearsThrough(OpenLog& open_log, PeerLinks& links) {
+Task<> SeeArrearsThrough(OpenLog& open_log, PeerLinks& links, LackKeeper& lacks) {
   const DirectoryState& state = open_log.state();
   LogContext& context = open_log.context;
   Arrears& arrears = open_log.arrears;
-  LackRecorder lacks(context.cluster.meta(), open_log.id());
   for (Position seen = open_log.entries.last();;) {
     const Position last = open_log.entries.last();
     if (!HasSource(state) || !CanBeWeighed(state, last)) arrears.End();
     if (arrears.Remain(last)) {
       const bool is_fed = std::exchange(seen, last) != last;
       if (!is_fed || !arrears.is_named()) co_await AskAboutArrears(open_log, links, lacks);
+      co_await arrears.doubted().Wait(Now() + kPatience);
+    } else if (!arrears.lack() || open_log.Lacks(*arrears.lack())) {
+      // The stored arrears make the next owner look for that word.
       co_await arrears.doubted().Wait(Now() + kPatience);
     } else if (state.owed && context.writable() && !context.LacksNodes()) {
       const auto ended = co_await Try(open_log.directory->Commit({.ends_arrears = true}).Get());

@@ -5,6 +5,7 @@
 
 #include "log/owner/open_log.h"
 #include "mirror/link/peer_link.h"
+#include "mirror/loss/lack_keeper.h"
 
 namespace harbor {
 
@@ -67,10 +68,10 @@ Task<Recollection> AskPeersAbout(Cluster& cluster, PeerLinks& links, LogId log,
 
 // Stops the log if one that was not in reach then turns out to know of more. A primary asks those
 // that are `forked`, and a standby asks all while nothing arrives. Never ends.
-Task<> HeedLateWitnesses(OpenLog& open_log, PeerLinks& links,
+Task<> HeedLateWitnesses(OpenLog& open_log, PeerLinks& links, LackKeeper& lacks,
                          std::function<std::vector<Peer>()> forked);
 
 // Asks a standby's source for as long as the log has arrears. Never ends.
-Task<> SeeArrearsThrough(OpenLog& open_log, PeerLinks& links);
+Task<> SeeArrearsThrough(OpenLog& open_log, PeerLinks& links, LackKeeper& lacks);
 
 }  // namespace harbor

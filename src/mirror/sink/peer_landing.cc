@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "log/commit/record_limits.h"
+#include "log/format/recent_commits.h"
 #include "mirror/link/bundler.h"
 #include "mirror/wire/admission.h"
 
@@ -26,10 +27,12 @@ NewPiece CheckedPieceOf(LandingBatch batch) {
 
 }  // namespace
 
-Task<Landed> LandFromPeer(Lander& lander, Land message) {
+Task<Landed> LandFromPeer(Lander& lander, ReceiptCopier& copier, Land message) {
   const Instant arrived_at = Now();
   std::vector<Future<>> receipts;
+  std::vector<LandedRange> ranges;
   for (LandingBatch& batch : BatchesIn(message)) {
+    ranges.push_back({batch.log, batch.grant, batch.chunk.first, batch.chunk.last, batch.base});
     receipts.push_back(lander.Take(CheckedPieceOf(std::move(batch)), message.round));
   }
   if (!std::ranges::all_of(receipts, &Future<>::ready)) {
@@ -38,7 +41,11 @@ Task<Landed> LandFromPeer(Lander& lander, Land message) {
   Landed landed;
   for (size_t i = 0; i < receipts.size(); ++i) {
     const Result<> outcome = co_await receipts[i].Outcome();
-    if (outcome.ok()) continue;
+    if (outcome.ok()) {
+      RecentCommits::OfThisNode().Note(ranges[i].log, ranges[i].first, ranges[i].last);
+      copier.Copy(message.route.from, std::move(ranges[i]));
+      continue;
+    }
     const Error error = outcome.Is(Fault::kNoSpace) ? DisksAreFull() : outcome.error();
     landed.refused[i] = {error.fault(), error.what()};
   }

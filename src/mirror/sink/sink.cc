@@ -3,6 +3,7 @@
 #include "cluster/members/placement/placement.h"
 #include "cluster/members/records/levels.h"
 #include "core/runtime/stages.h"
+#include "log/format/recent_commits.h"
 #include "mirror/sink/new_values.h"
 #include "mirror/sites/catch_up.h"
 #include "mirror/sites/following.h"
@@ -22,6 +23,7 @@ constexpr int kPaceFactor = 3;
 constexpr Duration kSlowestPace = 15ms;
 // Less than a source waits for the answer.
 constexpr Duration kLongestProbeWait = 1s;
+constexpr Duration kLongestWaitForEtcd = 300ms;
 constexpr Duration kLongestWaitForRows = 1s;
 constexpr Duration kRestWithoutRows = 10s;
 // No client waits for a receipt of a log that lags so much.
@@ -56,6 +58,7 @@ Task<SinkState> Sink::Describe(Probe probe) {
   }
   if (probe.time && open_log_.state().settings.TakesEntries()) HearSource(open_log_, *probe.time);
   std::optional<std::string> damage = open_log_.landed.WhyUnsound();
+  Position durable = 0;
   if (!damage) {
     // Below full width the log's tail is not stored widely enough to be claimed.
     open_log_.context.RequireWritable();
@@ -64,15 +67,18 @@ Task<SinkState> Sink::Describe(Probe probe) {
            open_log_.context.standing.Describe());
     }
     if (!probe.to_join.empty()) co_await JoinReign(open_log_, probe.to_join, probe.news);
-    co_await SettleEnd();
+    durable = co_await SettleEnd();
+    if (probe.confirmed) lacks_.Note(*probe.confirmed);
+    const bool is_lack_stored = co_await lacks_.AwaitStored(Now() + kLongestWaitForEtcd);
     // Last, so that no answer shows the reign as followed without it.
     if (NeedsGoal(open_log_, probe.catch_up, WantsGoal())) {
       co_await open_log_.directory->Commit({.catch_up = probe.catch_up}).Get();
       has_taken_goal_ = true;
     }
     damage = open_log_.landed.WhyUnsound();
+    if (!is_lack_stored) damage = "it has lost entries, and waits for its etcd to record that";
   }
-  const Position last = open_log_.entries.stored();
+  const Position last = std::max(durable, open_log_.entries.stored());
   const DirectoryState& state = open_log_.state();
   const Term* term = state.history.At(last);
   Seed seed = state.seed;
@@ -116,21 +122,15 @@ bool Sink::LacksRoomAfter(Position last) const {
   return needs_room ? !HasRoom(cluster) : !HasRoomForDeletes(cluster);
 }
 
-// Returns once all that has arrived or landed is stored.
-Task<> Sink::SettleEnd() {
+// Yields an end that may be claimed, and that covers all that has arrived or landed.
+Task<Position> Sink::SettleEnd() {
   // A source that hears of an end before a batch that has arrived would send it all again.
   const Instant give_up = Now() + kLongestProbeWait;
   for (const uint64_t ahead = taken_;
        !unanswered_.empty() && *unanswered_.begin() <= ahead && Now() < give_up;) {
     co_await answers_.Wait(give_up);
   }
-  co_await open_log_.ConfirmLast();
-  // A lander below full width shows entries that may not be claimed until they are stored here.
-  if (open_log_.context.standing.IsHeldUp() &&
-      open_log_.entries.stored() < open_log_.entries.last()) {
-    Fail(Fault::kUnavailable, "the peer cannot commit: {}", open_log_.context.standing.Describe());
-  }
-  co_await open_log_.entries.Store();
+  co_return co_await open_log_.landed.ConfirmDurable();
 }
 
 std::optional<SinkTime> Sink::Answer(const CheckIn& check_in) {
@@ -227,8 +227,15 @@ Task<Committer::Part> Sink::Admit(Batch batch, uint64_t number) {
     while (*unanswered_.begin() < number) {
       co_await answers_.Wait();
     }
-    co_await open_log_.landed.Revoke();
+    co_await open_log_.landed.DrainForNewTerm();
   }
+  auto part = co_await Try(AdmitAtEnd(std::move(batch)));
+  // The batch began no term after all.
+  if (open_log_.landed.is_revoking()) co_await open_log_.landed.Revoke();
+  co_return std::move(*part);
+}
+
+Task<Committer::Part> Sink::AdmitAtEnd(Batch batch) {
   const auto [end, end_time_ms] = committer_.end();
   sources_.RequireSender(batch.route);
   CheckFollows(open_log_.state(), end, batch);
@@ -266,7 +273,7 @@ Task<Committer::Part> Sink::Admit(Batch batch, uint64_t number) {
     Edit edit{.term = std::move(term),
               .origin = sources_.OriginAfter(source, batch.filter),
               .sole_source = sources_.HasOther(source) ? ClusterId{} : source};
-    co_await open_log_.directory->Commit(std::move(edit)).Get();
+    co_await open_log_.landed.BeginTerm(std::move(edit));
   }
   // Decompressing and the term's edit let other tasks run.
   const DirectoryState& state = open_log_.state();
@@ -282,7 +289,7 @@ Task<> Sink::Run() {
     }
     co_await open_log_.applier.AwaitSmallBacklog();
     if (waiting_.front().large_place) co_await large_turn_.Take();
-    co_await TakeFirst();
+    co_await TakeNext();
     if (large_turn_.held()) {
       co_await committer_.AwaitIdle();
       co_await large_turn_.End();
@@ -290,8 +297,20 @@ Task<> Sink::Run() {
   }
 }
 
-Task<> Sink::TakeFirst() {
-  Committer::Place place = co_await committer_.Enter();
+Task<> Sink::TakeNext() {
+  const Committer::Place place = co_await committer_.Enter();
+  const auto last_term = [this] { return open_log_.state().history.IdAt(UINT64_MAX); };
+  const TermId before = last_term();
+  co_await TakeFirst(place);
+  if (last_term() == before || large_turn_.held()) co_return;
+  // Those that waited for a new term share its first commit, even if another wants the turn.
+  for (size_t left = waiting_.size();
+       left > 0 && !waiting_.front().large_place && committer_.room() > 0; --left) {
+    co_await TakeFirst(place);
+  }
+}
+
+Task<> Sink::TakeFirst(Committer::Place place) {
   Waiting first = std::move(waiting_.front());
   waiting_.pop_front();
   waiting_bytes_ -= first.batch.chunk.bytes.size() + sizeof(Waiting);
@@ -320,7 +339,10 @@ Task<> Sink::CommitAndAnswer(Committer::Place place, Committer::Part part, Posit
   }
   if (log.stored() < last) co_await log.Store();
   HARBOR_CHECK(open_log_.context.writable() && log.stored() >= last);
+  RecentCommits::OfThisNode().Note(open_log_.context.claim.log(), 1, log.stored());
   const Duration pace = std::min(kPaceFactor * committer_.commit_time(), kSlowestPace);
+  // A source that ships before it replies cannot keep the pace itself.
+  committer_.SetPace(pace);
   const Duration held = std::min<Duration>(Now() - waiting.held_from, 1min);
   Reply(waiting, BatchReceipt{log.stored(), open_log_.state().history.IdAt(log.stored()),
                               pace.count(), heir_, TimeForReceipt(open_log_),

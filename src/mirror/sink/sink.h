@@ -3,6 +3,7 @@
 #include <set>
 
 #include "log/owner/open_log.h"
+#include "mirror/loss/lack_keeper.h"
 #include "mirror/sink/sources.h"
 #include "mirror/wire/messages.h"
 
@@ -24,6 +25,7 @@ class Sink {
   // The lag that a source reported a moment ago, or 0.
   Duration lag() const { return Now() - heard_at_ < 2s ? source_lag_ : Duration{}; }
   uint64_t bytes_received() const { return bytes_received_ + open_log_.landed.bytes_collected(); }
+  LackKeeper& lacks() { return lacks_; }
   Upstream upstream() const { return sources_.upstream(); }
   bool HasOtherSource(ClusterId id) const { return sources_.HasOther(id); }
 
@@ -47,15 +49,17 @@ class Sink {
   };
 
   Task<SinkState> Describe(Probe probe);
-  Task<> SettleEnd();
+  Task<Position> SettleEnd();
   bool WantsGoal() const;
   bool LacksRoomAfter(Position last) const;
   bool MustAwaitOtherLogs() const;
   void NoteLag(int64_t lag_ms);
   Task<> Run();
-  Task<> TakeFirst();
+  Task<> TakeNext();
+  Task<> TakeFirst(Committer::Place place);
   Task<size_t> CountHarmless(RunPtr run);
   Task<Committer::Part> Admit(Batch batch, uint64_t number);
+  Task<Committer::Part> AdmitAtEnd(Batch batch);
   Task<> CommitAndAnswer(Committer::Place place, Committer::Part part, Position last,
                          Waiting waiting);
   void Reply(Waiting& waiting, Result<BatchReceipt> receipt);
@@ -72,6 +76,7 @@ class Sink {
   std::deque<Waiting> waiting_;
   size_t waiting_bytes_ = 0;
   Sources sources_;
+  LackKeeper lacks_{open_log_};
   Duration source_lag_{};
   Instant heard_at_{};
   uint64_t bytes_received_ = 0;

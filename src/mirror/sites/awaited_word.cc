@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/members/records/pact_rules.h"
 #include "mirror/link/peer_link.h"
 #include "mirror/sites/known_sites.h"
 #include "mirror/wire/own_settings.h"
@@ -89,7 +90,7 @@ Task<> KeepAskingSilentSource(OpenLog& open_log) {
     co_await Sleep(kRetryInterval);
     const Settings& own = cluster.settings();
     if (!own.TakesEntries() || (own.awaited && open_log.entries.last() != seen)) continue;
-    auto theirs = co_await Try(SwapWith(cluster, open_log.state().origin.addresses));
+    auto theirs = co_await Try(Spread(cluster, {.others = {open_log.state().origin.addresses}}));
     if (theirs.ok()) std::ignore = co_await Try(Hear(cluster, std::move(*theirs)));
   }
 }
@@ -114,8 +115,12 @@ Word WordToSend(const Cluster& cluster) {
 void StoreIfNews(Settings& settings, const Word& heard) {
   if (!heard || !MayStore(settings, *heard)) return;
   settings.awaited = *heard;
-  if (settings.level < FormatLevel::kContinuity) settings.awaited->witness.reset();
+  if (settings.level < FormatLevel::kContinuity) {
+    settings.awaited->witness.reset();
+    settings.awaited->broken_pact.reset();
+  }
   settings.witness = settings.awaited->witness;
+  if (settings.awaited->broken_pact) NoteBrokenPact(settings, *settings.awaited->broken_pact);
 }
 
 void KeepLater(Word& known, Word heard) {

@@ -38,7 +38,7 @@ void KeepLater(Word& known, Word heard);
 
 void ServeWords(RpcServer& server, Cluster& cluster);
 
-// For one log of a cluster. Tells each peer until it knows, and asks a source that has fallen
+// For one log of a cluster. Tells each peer until it knows, and asks all sites while its source is
 // silent, since that calls no peer which it has removed. Never ends.
 Task<> KeepSpreadingWord(OpenLog& open_log);
 

@@ -14,7 +14,7 @@ namespace {
 
 // The sink takes a batch whole, so one must not make its flushes write much more than this.
 constexpr uint64_t kFullPatchedBytes = 32 * kMiB;
-constexpr size_t kMaxBatchesInFlight = 256;
+constexpr size_t kMaxBatchesInFlight = 512;
 constexpr size_t kSmallBatchBytes = 24 * kKiB;
 // A batch that lands out of its round costs the stream a commit of its own.
 constexpr size_t kSmallLandingBytes = 160 * kKiB;
@@ -52,8 +52,8 @@ Task<> BatchSender::Run(Terms terms) {
   HARBOR_CHECK(!running());
   HARBOR_CHECK(0 < terms.next && terms.next <= open_log_.entries.last() + 1);
   terms_.emplace(std::move(terms));
-  in_flight_.emplace(cluster_.network(), link_, terms_->sink, landers_, peer_.bytes_per_second,
-                     bytes_sent_, *open_log_.context.node, cluster_.settings().logs);
+  in_flight_.emplace(cluster_.network(), link_, terms_->sink, peer_, bytes_sent_,
+                     *open_log_.context.node, cluster_.view().log_count());
   reader_.emplace(open_log_.context, open_log_.entries);
   window_.emplace(link_.window(), options_.window_bytes);
   confirmed_through_ = 0;
@@ -86,7 +86,8 @@ size_t BatchSender::FullBatchBytes() const {
 }
 
 Task<Chunk> BatchSender::NextChunk(Position term_end, size_t& raw_bytes) {
-  std::vector<RunPtr> runs = co_await reader_->Read(terms_->next, FullBatchBytes());
+  std::vector<RunPtr> runs =
+      co_await reader_->Read(terms_->next, in_flight_->Capped(FullBatchBytes()));
   std::erase_if(runs, [term_end](const RunPtr& run) { return run->first > term_end; });
   uint64_t patched = 0;
   std::erase_if(runs, [&](const RunPtr& run) {
@@ -117,6 +118,26 @@ Task<Chunk> BatchSender::NextChunk(Position term_end, size_t& raw_bytes) {
   co_return co_await Blocking(std::move(make));
 }
 
+// Small batches take more bytes, so they need a link with room. On a long one, half of the window's
+// places are left for rounds.
+bool BatchSender::ShipsAtOnce() const {
+  return open_log_.state().settings.TakesWrites() && peer_.bytes_per_second == 0 &&
+         (link_.room().HasRoom(Now()) || CommitsGatherARound()) &&
+         in_flight_->size() < kMaxBatchesInFlight / 2;
+}
+
+// Rounds would then save nothing. See journal/noisy-hosts.md.
+bool BatchSender::CommitsGatherARound() const {
+  const StreamSender* sender = open_log_.context.node->sender;
+  return sender != nullptr && (sender->load()->usual_commit >= options_.batch_interval * 3 / 4 ||
+                               CommitTickOfNode() >= options_.batch_interval);
+}
+
+Duration BatchSender::CommitTickOfNode() const {
+  const StreamSender* sender = open_log_.context.node->sender;
+  return sender != nullptr ? sender->load()->steady_period : 0s;
+}
+
 Task<> BatchSender::GatherBatch(Instant last_sent) {
   const auto gathered = [this] { return open_log_.entries.BytesAfter(terms_->next - 1); };
   if (gathered() >= FullBatchBytes()) co_return;
@@ -128,15 +149,11 @@ Task<> BatchSender::GatherBatch(Instant last_sent) {
   // The sink's pace is rounded to the nearest tick.
   const Instant earliest = last_sent + pace_ - tick / 2;
   if (Now() < earliest) co_await SleepUntil(earliest);
-  if (was_idle || tick == 0s) co_return;
-
-  const StreamSender* sender = open_log_.context.node->sender;
-  // Commits this slow gather as much as a round would. See journal/noisy-hosts.md.
-  if (sender != nullptr && sender->load()->usual_commit >= interval * 3 / 4) co_return;
+  if (was_idle || tick == 0s || CommitsGatherARound()) co_return;
   const size_t enough =
       std::min(in_flight_->lands() ? kSmallLandingBytes : kSmallBatchBytes, FullBatchBytes());
   co_await link_.rounds().Await({.interval = interval,
-                                 .commit_tick = sender ? sender->load()->steady_period : 0s,
+                                 .commit_tick = CommitTickOfNode(),
                                  .grew = open_log_.entries.grew(),
                                  .has_enough = [=] { return gathered() >= enough; }});
 }
@@ -150,12 +167,25 @@ Task<> BatchSender::Send() {
     while (WindowIsFull()) {
       co_await window_changed_.Wait();
     }
+    // Replies wait for a batch that takes all that is left, and never for a backlog.
+    std::optional<Departures::Hold> replies;
+    if (log.BytesAfter(terms_->next - 1) <= FullBatchBytes() && last() == log.last()) {
+      replies.emplace(open_log_.executor.departures(), terms_->next);
+    }
     // Asking again now and then finds a sink that has lost entries while this log is quiet.
     if (terms_->next > last() && !co_await log.grew().WaitFor(5s) && in_flight_->size() == 0)
       co_return;
-    co_await GatherBatch(last_sent);
+    if (ShipsAtOnce()) {
+      link_.rounds().Skip(CommitTickOfNode());
+    } else {
+      replies.reset();
+      co_await GatherBatch(last_sent);
+    }
+    const bool is_large = log.SeemsLargeAt(terms_->next);
+    // Its turn waits for the peer, and a read for other nodes.
+    if (is_large || !log.HasInMemory(terms_->next)) replies.reset();
     Credit::Loan large_turn;
-    if (log.SeemsLargeAt(terms_->next)) large_turn = co_await link_.AwaitLargeTurn();
+    if (is_large) large_turn = co_await link_.AwaitLargeTurn();
     if (terms_->next > last()) continue;
 
     Batch batch{terms_->route, history.IdAt(terms_->next - 1), *history.At(terms_->next),
@@ -187,7 +217,9 @@ Task<> BatchSender::Send() {
     NoteStage("ship_wait", 1ms * open_log_.executor.clock().AgeMs(batch.chunk.first_time_ms));
     terms_->next = std::max(terms_->next, batch.chunk.last + 1);
     window_->NoteSent(raw_bytes);
-    in_flight_->Send(std::move(batch), raw_bytes, std::move(large_turn));
+    Added<RelayBase> base;
+    if (in_flight_->lands()) base = relay_feed_.BaseFor(terms_->sink_level, batch.lag_ms);
+    in_flight_->Send(std::move(batch), raw_bytes, std::move(large_turn), std::move(base));
     reader_->Advance(terms_->next);
   }
 }
@@ -216,6 +248,7 @@ Task<> BatchSender::CollectReceipts() {
                           .whole_trip = round_trip,
                           .lag = lag,
                           .appended_bytes = appended - std::exchange(appended_bytes_, appended)});
+    link_.room().NoteReceipt(sent.at, sent.on_link, Now());
     pace_ = std::clamp<Duration>(Duration(receipt.pace_us), {}, 100ms);
     landed_ |= !sent.receipt;
     receipt_at_ = Now();
@@ -309,9 +342,8 @@ Task<> BatchSender::FollowSink() {
 Task<> BatchSender::DrainDoor() {
   const Instant pause_at = Now() + kDoorDrainTime;
   while (in_flight_->awaits_sink()) {
-    if (StalledFor() >= link_.LateAfter(2 * kSinkIsLate)) {
-      Fail(Fault::kUnreachable, "the peer's node is silent");
-    }
+    // The door or the sink is slow. All goes again, in order, and a new probe would only wait.
+    if (StalledFor() >= link_.LateAfter(2 * kSinkIsLate)) break;
     changing_address_ = Now() >= pause_at;
     co_await window_changed_.WaitFor(kSinkIsLate);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "log/owner/open_log.h"
+#include "mirror/relay/relay_feed.h"
 #include "mirror/source/backlog_reader.h"
 #include "mirror/source/batches_in_flight.h"
 #include "mirror/source/lag_meter.h"
@@ -31,6 +32,7 @@ class BatchSender {
 
   // Probes compare clocks too. So the first batch tells the log's time, and a pause hides no gap.
   ClockComparison& clocks() { return clocks_; }
+  RelayFeed& relay_feed() { return relay_feed_; }
   // Sends the log from `terms.next` on, in order, and only what is committed. Returns when the sink
   // should be asked again, and throws on trouble. Either way it drops what is in flight, which the
   // peer may or may not take. One runs at a time.
@@ -46,6 +48,9 @@ class BatchSender {
 
  private:
   Task<> Send();
+  bool ShipsAtOnce() const;
+  bool CommitsGatherARound() const;
+  Duration CommitTickOfNode() const;
   Task<> GatherBatch(Instant last_sent);
   bool WindowIsFull() const;
   size_t FullBatchBytes() const;
@@ -66,8 +71,8 @@ class BatchSender {
   const MirrorOptions& options_;
   const std::function<void(Position)> confirmed_;
 
-  Landers landers_{link_, peer_};
   LagMeter lag_{open_log_, peer_.name};
+  RelayFeed relay_feed_{open_log_, peer_};
   ClockComparison clocks_{open_log_};
   const std::shared_ptr<uint64_t> bytes_sent_ = std::make_shared<uint64_t>();
   Instant receipt_at_{};

@@ -1,5 +1,7 @@
 #include "mirror/source/batches_in_flight.h"
 
+#include "core/runtime/ticks.h"
+
 namespace harbor {
 namespace {
 
@@ -9,11 +11,13 @@ constexpr CallOptions kBatchCall{Priority::kCommit, 5min};
 // The backlog of a short stall still lands, since a fault is no time to depend on the sink.
 constexpr size_t kMostLandedPerSecond = 1 * kMiB;
 constexpr size_t kLandedBySmallSite = 4 * kMiB;
-constexpr Duration kLongestBurst = 250ms;
+constexpr Duration kLongestBurst = 1s;
+// So that a backlog goes in batches that a lander takes. Before compression.
+constexpr size_t kFullLandingBytes = 128 * kKiB;
+// Beyond the link's usual trip. The sink paces its commits, and each takes two rounds.
+constexpr Duration kSinkMargin = 35ms;
 // Each change of way repeats some bytes or costs the sink a collection.
 constexpr Duration kStayWithSink = 500ms;
-// A lander that is no later than this keeps its senders. While any have left, two streams commit.
-constexpr Duration kHiccup = 10ms;
 // The receipts of the node's other logs refill the budget for copies.
 constexpr Duration kBudgetInterval = 20ms;
 // Well below the conversation's patience.
@@ -21,116 +25,92 @@ constexpr Duration kLongestCrossing = 1s;
 // For sending again if the sink moves. A larger batch is read from the log again.
 constexpr size_t kMostKeptBytes = kMiB;
 
-// A slow commit at the peer is no queue. Taken for one, it would shrink the window just when larger
-// commits are needed. See journal/bursts.md.
-Duration OnLink(Duration round_trip, Duration held) {
-  return round_trip - std::min(round_trip, held);
-}
-
 }  // namespace
 
-void BatchesInFlight::Send(Batch batch, size_t raw_bytes, Credit::Loan large_turn) {
+void BatchesInFlight::Send(Batch batch, size_t raw_bytes, Credit::Loan large_turn,
+                           Added<RelayBase> base) {
   const Position last = batch.chunk.last;
   HARBOR_CHECK(sent_through_ < batch.chunk.first && batch.chunk.first <= last);
   sent_through_ = last;
   const size_t bytes = batch.chunk.bytes.size();
-  paid_until_ =
-      std::clamp(paid_until_, Now(), Now() + kLongestBurst) +
-      Duration(bytes * 1'000'000 / std::max(kMostLandedPerSecond, kLandedBySmallSite / site_logs_));
   const bool is_large = bytes > kMaxLandingBytes || raw_bytes > kMostKeptBytes;
-  if (is_large || paid_until_ > Now() + kLongestBurst) {
-    land_from_ = Now() + kStayWithSink;
-  }
-  std::optional<LogId> stream;
-  if (!is_large && lands() && batch.term.id == grant_.term) {
-    landers_.Prepare(grant_.streams);
-    stream = landers_.Choose(grant_.streams);
-  }
+  if (!IsWithinLandingRate(paid_until_, bytes) || is_large) land_from_ = Now() + kStayWithSink;
+  const bool may_land = !is_large && lands() && HasLanderFor(batch);
   const Sent sent{last, batch.chunk.first_time_ms, raw_bytes, Now()};
   flying_.push_back(std::make_shared<Flying>(sent, std::move(large_turn), std::move(batch)));
   flying_.back()->bytes = bytes;
+  flying_.back()->is_large = is_large;
+  flying_.back()->base = std::move(base);
   raw_bytes_ += raw_bytes;
-  if (stream) {
-    scope_.Spawn(LandOrSendOn(flying_.back(), *stream));
+  if (may_land) {
+    scope_.Spawn(LandOrSendOn(flying_.back()));
   } else {
     SendToSinkThrough(last);
   }
 }
 
-Task<> BatchesInFlight::PayForCopy(Flying& flying) {
-  if (flying.copies++ > 0) co_await link_.Spend(bytes_per_second_, flying.bytes);
+size_t BatchesInFlight::Capped(size_t batch_bytes) const {
+  return lands() ? std::min(batch_bytes, kFullLandingBytes) : batch_bytes;
 }
 
-Task<Duration> BatchesInFlight::CallLander(FlyingPtr flying, GrantId grant, LogId stream) {
-  co_await PayForCopy(*flying);
-  const Batch& batch = *flying->batch;
-  const Future<Duration> receipt =
-      link_.bundler().Send(PeerAt(sink_.name, link_.LanderOf(stream).address),
-                           {.route = batch.route,
-                            .stream = stream,
-                            .lag_ms = batch.lag_ms,
-                            .batch = {batch.route.log, grant, batch.term.id, batch.chunk},
-                            .bytes_sent = bytes_sent_});
-  co_return co_await receipt.Get();
+bool BatchesInFlight::IsWithinLandingRate(Instant& paid_until, size_t bytes) const {
+  const size_t rate = std::max(kMostLandedPerSecond, kLandedBySmallSite / site_logs_);
+  const Instant most = Now() + kLongestBurst;
+  paid_until = std::clamp(paid_until, Now(), most) + Duration(bytes * 1'000'000 / rate);
+  return paid_until <= most;
+}
+
+bool BatchesInFlight::HasLanderFor(const Batch& batch) {
+  if (!grant_ || batch.term.id != grant_.term) return false;
+  link_.landers().Prepare(peer_, grant_.streams);
+  return link_.landers().CanTake(batch.route.log, grant_.streams);
+}
+
+// A log's first batches after a move have no grant, and a busy log's go to the sink by choice. One
+// slow node would hold those up, where either lander could take them.
+Instant BatchesInFlight::LandBesideSink(const FlyingPtr& flying) {
+  const Instant late_at = flying->sent.at + link_.copies().LateAlikeUntil() + kSinkMargin;
+  if (Now() < late_at) return late_at;
+  if (flying->is_large || peer_.bytes_per_second != 0 || HasLanded(*flying)) return kNever;
+  const Duration lag = 1ms * flying->batch->lag_ms;
+  if (flying->landing || flying->tried == grant_.id || !HasLanderFor(*flying->batch) ||
+      !link_.copies().IsClear() || !link_.copies().Spend({flying->bytes, flying->sent.at, lag})) {
+    return NextTick(kBudgetInterval);
+  }
+  if (IsWithinLandingRate(copies_paid_until_, flying->bytes)) scope_.Spawn(LandOrSendOn(flying));
+  return kNever;
 }
 
 // A limit suggests a link that is not much quicker, where a batch is late only because of the bytes
 // ahead of it, and a second copy would use up the budget.
 Duration BatchesInFlight::TimeToCross() const {
-  if (bytes_per_second_ == 0) return {};
+  if (peer_.bytes_per_second == 0) return {};
   size_t bytes = 0;
   for (const FlyingPtr& flying : flying_) {
     if (flying->batch) bytes += flying->batch->chunk.bytes.size();
   }
-  return std::min(Duration(bytes * 1'000'000 / bytes_per_second_), kLongestCrossing);
+  return std::min(Duration(bytes * 1'000'000 / peer_.bytes_per_second), kLongestCrossing);
 }
 
-Task<> BatchesInFlight::LandOrSendOn(FlyingPtr flying, LogId stream) {
-  HARBOR_CHECK(grant_ && flying->batch->term.id == grant_.term);
-  const Grant grant = grant_;
-  std::vector<std::pair<LogId, Instant>> asked;
-  Gather<Duration> answers;
-  const auto ask = [&](LogId lander) {
-    answers.Add(asked.size(), CallLander(flying, grant.id, lander));
-    asked.emplace_back(lander, Now());
-  };
-  const auto other = [&] {
-    return asked.size() == 1 ? landers_.Choose(grant.streams, stream) : std::nullopt;
-  };
-  flying->landing = grant.id;
-  ask(stream);
-  const Instant crossed_at = Now() + TimeToCross();
-  const HedgeTimer& timer = landers_.timer();
-  // Each log has its own timer, but a bundle's hedges should share a message too.
-  Instant hedge_at = std::chrono::ceil<std::chrono::milliseconds>(crossed_at + timer.HedgeAfter());
-  Instant avoid_at = hedge_at + kHiccup;
-  Instant give_up_at = crossed_at + timer.GiveUpAfter(node_.HasManyLogs());
-  while (answers.pending() > 0 && !flying->landed) {
-    auto answer = co_await answers.Next(std::min({hedge_at, avoid_at, give_up_at}));
-    if (answer && answer->result.ok()) {
-      const Duration round_trip = Now() - asked[answer->tag].second;
-      landers_.NoteReceipt(round_trip);
-      flying->sent.on_link = OnLink(round_trip, *answer->result);
-      flying->landed = grant.id;
-    } else if (const Instant alike = flying->sent.at + link_.copies().LateAlikeUntil();
-               !answer && hedge_at != kNever && Now() < alike) {
-      const Duration longer = alike - hedge_at;
-      hedge_at += longer;
-      avoid_at += longer;
-      give_up_at = std::max(give_up_at, avoid_at) + longer;
-    } else if (answer) {
-      landers_.NoteFailure(asked[answer->tag].first);
-      if (other()) ask(*other());
-      // The grant may have been revoked, or may not be open yet at a new lander.
-      if (answer->result.Is(Fault::kRefused)) SendToSinkThrough(flying->sent.last);
-    } else if (std::exchange(hedge_at, kNever) != kNever) {
-      if (other() && link_.copies().Spend(flying->bytes)) ask(*other());
-    } else if (std::exchange(avoid_at, kNever) != kNever) {
-      landers_.NoteLate(stream);
-    } else {
-      give_up_at = kNever;
-      SendToSinkThrough(flying->sent.last);
-    }
+Task<> BatchesInFlight::LandOrSendOn(FlyingPtr flying) {
+  const Batch& batch = *flying->batch;
+  HARBOR_CHECK(grant_ && batch.term.id == grant_.term);
+  const GrantId grant = grant_.id;
+  flying->landing = flying->tried = grant;
+  ++flying->copies;
+  Landers::Request request{
+      .parcel = {.route = batch.route,
+                 .lag_ms = batch.lag_ms,
+                 .batch = {batch.route.log, grant, batch.term.id, batch.chunk, flying->base},
+                 .bytes_sent = bytes_sent_},
+      .streams = grant_.streams,
+      .time_to_cross = TimeToCross(),
+      .has_many_logs = node_.HasManyLogs(),
+      .on_stuck = [this, last = flying->sent.last] { SendToSinkThrough(last); }};
+  Result<Duration> on_link = co_await Try(link_.landers().Land(std::move(request)));
+  if (on_link.ok()) {
+    flying->sent.on_link = *on_link;
+    flying->landed = grant;
   }
   flying->landing.reset();
   if (!HasLanded(*flying)) SendToSinkThrough(flying->sent.last);
@@ -173,18 +153,24 @@ Task<> BatchesInFlight::UntilLanded(const Flying& flying) {
 Task<bool> BatchesInFlight::AwaitTurnAtSink(Flying& flying) {
   // Under an earlier grant, the copy that is under way will not count.
   const auto may_land = [&] { return flying.landing == grant_.id && !HasLanded(flying); };
-  while (may_land() && !link_.copies().Spend(flying.bytes)) {
+  const auto has_budget = [&] {
+    // The sink takes them in order, so only the oldest is worth an overdraft.
+    return link_.copies().Spend({flying.bytes, flying.sent.at, 1ms * flying.batch->lag_ms,
+                                 &flying == flying_.front().get()});
+  };
+  while (may_land() && !has_budget()) {
     co_await answered_.WaitFor(kBudgetInterval);
   }
   if (HasLanded(flying)) co_return false;
-  if (flying.copies == 0 || bytes_per_second_ == 0) {
-    ++flying.copies;
-    co_return true;
-  }
+  const bool is_paid = flying.copies++ == 0;
+  // One that is paid for still waits out the pause after a copy that went ahead of it.
+  if (peer_.bytes_per_second == 0 || (is_paid && copy_paid_at_ <= flying.sent.at)) co_return true;
   flying.awaits_turn = true;
-  co_await FirstOf(PayForCopy(flying), UntilLanded(flying));
+  co_await FirstOf(link_.Spend(peer_.bytes_per_second, is_paid ? 0 : flying.bytes),
+                   UntilLanded(flying));
   flying.awaits_turn = false;
   flying.held_until = Now();
+  if (!is_paid && !HasLanded(flying)) copy_paid_at_ = Now();
   co_return !HasLanded(flying);
 }
 
@@ -203,10 +189,13 @@ Task<> BatchesInFlight::CallSink(FlyingPtr flying) {
   if (flying->sent.raw_bytes > kMostKeptBytes) flying->batch.reset();
   turn.reset();
   const Instant asked = Now();
-  auto receipt = co_await Try(std::move(call));
+  auto receipt = co_await AwaitOrHedge(
+      std::move(call), asked + kSinkMargin, [&] { return LandBesideSink(flying); }, kNever,
+      [] { return kNever; });
   if (receipt.ok()) {
     *bytes_sent_ += bytes;
-    flying->sent.on_link = OnLink(Now() - asked, 1us * receipt->held_us);
+    flying->sent.on_link = TimeOnLink(Now() - asked, 1us * receipt->held_us);
+    if (!flying->landed) link_.copies().NoteReceipt({bytes, Now() - asked, flying->sent.on_link});
     flying->sent.receipt = std::move(*receipt);
   } else {
     flying->failure = receipt.error();
@@ -222,7 +211,6 @@ Task<BatchesInFlight::Sent> BatchesInFlight::TakeOldest() {
     co_await answered_.Wait();
   }
   const Sent sent = flying_.front()->sent;
-  link_.copies().NoteReceipt(flying_.front()->bytes, sent.on_link);
   flying_.front()->large_turn.reset();
   flying_.pop_front();
   HARBOR_CHECK(taken_through_ < sent.last && sent.last <= sent_through_);
@@ -231,7 +219,7 @@ Task<BatchesInFlight::Sent> BatchesInFlight::TakeOldest() {
   raw_bytes_ -= sent.raw_bytes;
   HARBOR_CHECK(!flying_.empty() || (raw_bytes_ == 0 && taken_through_ == sent_through_));
   if (sent.receipt && std::exchange(grant_, sent.receipt->grant) != sent.receipt->grant) {
-    landers_.Prepare(grant_.streams);
+    link_.landers().Prepare(peer_, grant_.streams);
     if (!flying_.empty()) SendToSinkThrough(flying_.back()->sent.last);
   }
   co_return sent;

@@ -1,13 +1,13 @@
 #pragma once
 
 #include "log/directory/node_share.h"
-#include "mirror/source/landers.h"
+#include "mirror/link/peer_link.h"
 
 namespace harbor {
 
-// The batches of one conversation with a sink that no watermark covers yet. A small one goes to a
-// lander, to a second if that is late, and to the sink itself if neither will do. While a copy
-// is still under way, another needs room in the link's CopyBudget.
+// The batches of one conversation with a sink that no watermark covers yet. A small one goes to the
+// landers if it can, and any other to the sink itself. If either way is late, it takes the other
+// too. While a copy is still under way, another needs room in the link's CopyBudget.
 class BatchesInFlight {
  public:
   struct Sent {
@@ -20,22 +20,20 @@ class BatchesInFlight {
   };
 
   // Every byte that the peer has answered is added to `bytes_sent`. All that is passed by reference
-  // must outlive it, and `sink` and `bytes_per_second` are read anew at each use.
-  BatchesInFlight(Network& network, PeerLink& link, const Location& sink, Landers& landers,
-                  const uint64_t& bytes_per_second, std::shared_ptr<uint64_t> bytes_sent,
-                  const NodeShare& node, uint32_t site_logs)
+  // must outlive it, and `sink` and `peer` are read anew at each use.
+  BatchesInFlight(Network& network, PeerLink& link, const Location& sink, const Peer& peer,
+                  std::shared_ptr<uint64_t> bytes_sent, const NodeShare& node, uint32_t site_logs)
       : network_(network),
         link_(link),
         sink_(sink),
-        landers_(landers),
-        bytes_per_second_(bytes_per_second),
+        peer_(peer),
         bytes_sent_(std::move(bytes_sent)),
         node_(node),
         site_logs_(site_logs) {}
 
   // The batch begins after the last one's end. There may be a gap, if the sink has those entries.
   // The caller has paid the link for one copy. Any further one waits for its own turn.
-  void Send(Batch batch, size_t raw_bytes, Credit::Loan large_turn);
+  void Send(Batch batch, size_t raw_bytes, Credit::Loan large_turn, Added<RelayBase> base = {});
   // Waits until the oldest is durable at the peer, as all before it are. Throws the sink's error.
   // One caller at a time.
   Task<Sent> TakeOldest();
@@ -45,6 +43,8 @@ class BatchesInFlight {
   const Sent* oldest() const { return flying_.empty() ? nullptr : &flying_.front()->sent; }
   // Whether the next batch is likely to go to a lander.
   bool lands() const { return grant_ && Now() >= land_from_; }
+  // The most that the next batch should have, if the window allows `batch_bytes`.
+  size_t Capped(size_t batch_bytes) const;
   // Whether the sink itself has a batch that it has not answered.
   bool awaits_sink() const { return sink_calls_.size() > 0; }
   // When the peer's rate limit last held up the oldest batch. That is no silence of the peer's.
@@ -60,22 +60,27 @@ class BatchesInFlight {
     std::optional<Batch> batch;     // A large one is kept only until it is sent.
     std::optional<GrantId> landed;  // Under which a lander has confirmed it.
     size_t bytes = 0;               // On the link.
+    bool is_large = false;          // For a lander.
     size_t copies = 0;
     bool awaits_turn = false;  // At the peer's rate limit.
     Instant held_until{};
     std::optional<GrantId> landing;  // Under which a copy is on its way to a lander.
+    std::optional<GrantId> tried;    // Under which one last was.
     bool at_sink = false;
     std::optional<Error> failure;  // The sink's.
+    Added<RelayBase> base;
   };
   using FlyingPtr = std::shared_ptr<Flying>;
 
   bool HasLanded(const Flying& flying) const { return grant_ && flying.landed == grant_.id; }
+  // Charges the bytes either way.
+  bool IsWithinLandingRate(Instant& paid_until, size_t bytes) const;
+  bool HasLanderFor(const Batch& batch);
+  // For a batch that the sink has yet to answer. Yields when to try again.
+  Instant LandBesideSink(const FlyingPtr& flying);
   Duration TimeToCross() const;
   // Ends once the batch has landed, or is on its way to the sink.
-  Task<> LandOrSendOn(FlyingPtr flying, LogId stream);
-  Task<> PayForCopy(Flying& flying);
-  // Yields how long the lander held it.
-  Task<Duration> CallLander(FlyingPtr flying, GrantId grant, LogId stream);
+  Task<> LandOrSendOn(FlyingPtr flying);
   void SendToSinkThrough(Position last);
   // Yields false if the batch has landed meanwhile.
   Task<bool> AwaitTurnAtSink(Flying& flying);
@@ -85,8 +90,7 @@ class BatchesInFlight {
   Network& network_;
   PeerLink& link_;
   const Location& sink_;
-  Landers& landers_;
-  const uint64_t& bytes_per_second_;  // The peer's limit, or 0.
+  const Peer& peer_;
   const std::shared_ptr<uint64_t> bytes_sent_;
   const NodeShare& node_;
   const uint32_t site_logs_;
@@ -96,7 +100,9 @@ class BatchesInFlight {
   Position taken_through_ = 0;
   Grant grant_;
   Instant paid_until_{};  // When all that was sent would have gone at the rate that may land.
+  Instant copies_paid_until_{};  // The same, for what lands beside the sink.
   Instant land_from_{};
+  Instant copy_paid_at_{};  // The last one for the sink, at the peer's rate limit.
   Signal answered_;
   Mutex sink_order_;  // Keeps a first copy behind an earlier batch that waits for its turn.
   Scope sink_calls_;

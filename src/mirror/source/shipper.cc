@@ -155,9 +155,11 @@ Task<std::optional<SinkState>> Shipper::EarlyAnswer(Position last) {
   const std::optional<EarlyProbe> early = std::exchange(early_, std::nullopt);
   if (!early || !IsDoor(*sink_)) co_return std::nullopt;
   Result<SinkState> answer = co_await early->answer.Outcome();
-  // It was asked without the log's end, so it tells nothing of a sink that is ahead or apart.
+  // It was asked without the log's end, so it tells nothing of a sink that is ahead or apart. Nor
+  // was the sink told what it had confirmed.
   if (answer.ok() && Now() < early->asked_at + kLeastPatience && early->peer == sink_->id &&
       HoldsEndOf(*answer) && last - answer->last <= kMostBehindWhenEarly &&
+      answer->last >= open_log_.LastConfirmedBy(peer_.name) &&
       !answer->wants_goal.value_or(false) && !IsNewGoal(goal_, answer->catch_up, answer->last)) {
     co_return std::move(*answer);
   }
@@ -172,6 +174,10 @@ Task<SinkState> Shipper::Ask(Position last, Reign to_join) {
   if (const Word word = to_join.empty() ? Word{} : WordToSend(cluster_)) probe.news.awaited = *word;
   probe.awaits_room = progress_.awaits_room();
   if (goal_) probe.catch_up = CatchUpGoal{goal_->since, {last, probe.last_term}};
+  if (const Position confirmed = open_log_.LastConfirmedBy(peer_.name);
+      confirmed > 0 && sink_->id == peer_.id) {
+    probe.confirmed = KnownLack{ReignOf(open_log_), confirmed};
+  }
   if (auto time = sender_.clocks().ForSink()) probe.time = std::move(*time);
   Gather<SinkState> call;
   // On the batches' own connection, so that a dead one is found out and replaced.
@@ -324,6 +330,7 @@ void Shipper::OnReceipt(Position position) { MoveWatermark(progress_.OnReceipt(p
 
 void Shipper::MoveWatermark(std::optional<WatermarkMove> move) {
   if (!move) return;
+  sender_.relay_feed().NoteMove(*move);
   open_log_.MoveWatermark(peer_.name, *move);
   HARBOR_CHECK(!progress_.seeding() || !open_log_.watermarks().Of(peer_.name));
 }

@@ -5,7 +5,9 @@
 #include "log/commit/rounds.h"
 #include "log/format/chunk.h"
 #include "log/format/directory_state.h"
+#include "log/format/known_lack.h"
 #include "mirror/wire/clock_comparison.h"
+#include "mirror/wire/relay_messages.h"
 #include "mirror/wire/row_tally.h"
 
 namespace harbor {
@@ -125,10 +127,11 @@ struct Probe {
   bool awaits_room = false;     // What the source last sent was refused with kNoSpace.
   Added<CatchUpGoal> catch_up;  // From a primary that awaits the sink.
   Added<SourceTime> time;       // As in a batch, since none may follow.
+  Added<KnownLack> confirmed;   // The source's watermark, which the answer may lower.
 
   void CheckSender(const Signer& caller) const { caller.RequireSpeaksFor(source_name); }
   HARBOR_FIELDS(route, last, last_term, source_name, source_addresses, to_join, news, awaits_room,
-                catch_up, time);
+                catch_up, time, confirmed);
 };
 
 // Tells a peer that is new, or holds other data, that the sender has the history of an earlier
@@ -189,7 +192,8 @@ struct LandingBatch {
   GrantId grant;
   TermId term{};
   Chunk chunk;
-  HARBOR_FIELDS(log, grant, term, chunk);
+  Added<RelayBase> base;
+  HARBOR_FIELDS(log, grant, term, chunk, base);
 };
 
 // Every batch has landed, but for those that are refused.

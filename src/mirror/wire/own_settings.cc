@@ -33,7 +33,7 @@ Task<> ChangeOwnRole(Cluster& cluster, RoleEvent event) {
 
 bool IsInCharge(const Cluster& cluster) {
   const View& view = cluster.view();
-  for (uint32_t log = 0; log < view.settings.logs; ++log) {
+  for (uint32_t log = 0; log < view.log_count(); ++log) {
     const Member* owner = view.Find(view.OwnerOf(LogId{log}).node);
     if (owner != nullptr && owner->Alive()) return owner->id() == cluster.self();
   }

@@ -13,7 +13,7 @@ constexpr size_t kLogsAtOnce = 128;
 // One is enough, since `recover` takes the latest settings that any log has.
 Task<> AwaitAnyParent(BranchDropper& dropper, uint64_t version) {
   Gather<> parents;
-  for (uint32_t log = 0; log < std::min(dropper.settings().logs, kParentsAsked); ++log) {
+  for (uint32_t log = 0; log < std::min(dropper.view().log_count(), kParentsAsked); ++log) {
     parents.Add(log, dropper.AwaitBound(LogId{log}, version));
   }
   while (auto answer = co_await parents.Next()) {
@@ -34,7 +34,7 @@ void BeginDrop(Branches& branches, uint32_t number) {
 Task<> FinishDrop(BranchDropper& dropper, Branch branch, uint64_t settings_version) {
   const std::set<LogId> lost = co_await dropper.FindLostLogs(branch);
   std::vector<LogId> logs;
-  for (uint32_t parent = 0; parent < dropper.settings().logs; ++parent) {
+  for (uint32_t parent = 0; parent < dropper.view().log_count(); ++parent) {
     if (const LogId log = branch.LogFor(LogId{parent}); !lost.contains(log)) logs.push_back(log);
   }
   auto closed = co_await ForEach<void>(logs.size(), kLogsAtOnce, [&](size_t i) {

@@ -13,7 +13,8 @@ class BranchDropper {
  public:
   virtual ~BranchDropper() = default;
 
-  virtual const Settings& settings() const = 0;
+  virtual const View& view() const = 0;
+  const Settings& settings() const { return view().settings; }
   // Afterwards, settings() has the change.
   virtual Task<> Update(std::function<void(Settings&)> change) = 0;
   // The answer also proves that no earlier owner can commit or read.

@@ -17,12 +17,13 @@ Task<> BranchRouter::Follow() {
   while (true) {
     const View& site = site_.view();
     view_.settings = site.settings.OfLog(branch_.LogFor(LogId{0}));
+    view_.splits = site.splits;
     // Before the branch opens, requests wait as they do for any log that has no owner.
     view_.settings.role = RoleState(roles::Branch{branch_.name});
     for (const auto& [id, member] : site.members) {
       (view_.members[id] = member).client_address = branch_.AddressBeside(member.client_address);
     }
-    for (uint32_t log = 0; log < site.settings.logs; ++log) {
+    for (uint32_t log = 0; log < site.log_count(); ++log) {
       view_.SetOwner(LogId{log}, site.OwnerOf(branch_.LogFor(LogId{log})));
     }
     changed_.Notify();

@@ -77,7 +77,7 @@ class Shedder final : public BranchDropper {
     co_return true;
   }
 
-  const Settings& settings() const override { return cluster_.settings(); }
+  const View& view() const override { return cluster_.view(); }
 
   Task<> Update(std::function<void(Settings&)> change) override {
     return ChangeOwnSettings(cluster_, [change, seen = settings().version](Settings& stored) {
@@ -92,7 +92,7 @@ class Shedder final : public BranchDropper {
 
   Task<std::set<LogId>> FindLostLogs(Branch branch) override {
     std::set<LogId> lost;
-    for (const auto& [id, log] : co_await StatusOf(Branches{{branch}}.Logs(settings().logs))) {
+    for (const auto& [id, log] : co_await StatusOf(Branches{{branch}}.Logs(view().log_count()))) {
       if (log.has_lost && !log.open) lost.insert(id);
     }
     co_return lost;
@@ -109,7 +109,7 @@ class Shedder final : public BranchDropper {
     const Settings seen = settings();
     const Branch* old = OldCopyAfterReseed(seen);
     if (old == nullptr) co_return false;
-    for (uint32_t log = 0; log < seen.logs; ++log) {
+    for (uint32_t log = 0; log < view().log_count(); ++log) {
       auto parent = co_await Try(CallOwner(DescribeLog{LogId{log}, seen.version}));
       if (!parent.ok() || !HoldsACopy(*parent)) co_return false;
       if (!old->HasLogs()) continue;
@@ -159,8 +159,8 @@ class Shedder final : public BranchDropper {
 
   // A parent's past has the tables that only its pins keep. With a floor, it has history too.
   Task<bool> AreBranchesSmall() {
-    std::vector<LogId> logs = settings().branches.Logs(settings().logs);
-    for (uint32_t parent = 0; parent < settings().logs; ++parent) {
+    std::vector<LogId> logs = settings().branches.Logs(view().log_count());
+    for (uint32_t parent = 0; parent < view().log_count(); ++parent) {
       logs.push_back(LogId{parent});
     }
     const std::map<LogId, LogStatus> found = co_await StatusOf(logs);
@@ -180,7 +180,7 @@ class Shedder final : public BranchDropper {
 
   // A log that does not answer may have more.
   Task<bool> IsAllHistorySpent() {
-    auto answers = co_await ForEach<bool>(settings().logs, kLogsAtOnce, [this](size_t log) {
+    auto answers = co_await ForEach<bool>(view().log_count(), kLogsAtOnce, [this](size_t log) {
       return CallOwner(IsHistorySpent{static_cast<LogId>(log)});
     });
     co_return std::ranges::all_of(answers, [](auto& spent) { return spent.ok() && *spent; });
@@ -188,7 +188,7 @@ class Shedder final : public BranchDropper {
 
   // Otherwise etcd may be from a backup.
   Task<bool> AnyParentWrites() {
-    for (uint32_t log = 0; log < settings().logs; ++log) {
+    for (uint32_t log = 0; log < view().log_count(); ++log) {
       auto parent = co_await Try(CallOwner(DescribeLog{LogId{log}}));
       if (parent.ok() && parent->writable) co_return true;
     }

@@ -2,12 +2,10 @@
 
 #include "mirror/wire/own_settings.h"
 #include "node/fencing/messages.h"
-#include "node/messages/log_messages.h"
+#include "node/requests/bound_settings.h"
 
 namespace harbor {
 namespace {
-
-constexpr uint32_t kLogsAsked = 3;
 
 // The view may be stale, and a restored etcd may have forgotten a promotion, so both must agree.
 Task<Renewal> Renew(Cluster& cluster, Pact pact) {
@@ -21,19 +19,10 @@ Task<Renewal> Renew(Cluster& cluster, Pact pact) {
   co_return renewal;
 }
 
-// `recover` takes the settings from the logs, so the promise counts only once one has bound it.
 Task<Empty> End(Cluster& cluster, Pact pact) {
   RequireHeir(cluster.settings(), pact);
   co_await ChangeOwnSettings(cluster, [pact](Settings& settings) { EndAsHeir(settings, pact); });
-  Gather<LogDescription> logs;
-  for (uint32_t number = 0; number < std::min(kLogsAsked, cluster.settings().logs); ++number) {
-    const LogId log{number};
-    logs.Add(0, cluster.Call(cluster.view().OwnerOf(log).node,
-                             DescribeLog{log, cluster.settings().version}));
-  }
-  while (auto log = co_await logs.Next()) {
-    if (log->result.ok() && Reaches(log->result->settings.ended_pact, pact.number)) co_return {};
-  }
+  if (Reaches((co_await BoundBySomeLog(cluster)).ended_pact, pact.number)) co_return {};
   Fail(Fault::kUnavailable, "its logs cannot store the end of the pact");
 }
 

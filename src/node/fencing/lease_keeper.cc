@@ -28,11 +28,11 @@ Task<> LeaseKeeper::Run() {
   Instant next = kNever;
   for (bool had_lapsed = false;; co_await cluster_.changed().Wait(next)) {
     const bool is_new = FollowSettings();
-    if (!known_.pact) {
+    if (!pact_) {
       next = kNever;
     } else if (is_new || Now() >= next) {
-      next = Now() + known_.pact->lease() / kRenewalsInLease;
-      Renew(*known_.pact, is_new);
+      next = Now() + pact_->lease() / kRenewalsInLease;
+      Renew(*pact_, is_new);
     }
     const bool has_lapsed = cluster_.lease().HasLapsed();
     if (std::exchange(had_lapsed, has_lapsed) == has_lapsed) continue;
@@ -43,13 +43,14 @@ Task<> LeaseKeeper::Run() {
 
 bool LeaseKeeper::FollowSettings() {
   const Settings& seen = cluster_.settings();
-  if (std::pair(seen.generation, seen.version) <= std::pair(known_.generation, known_.version)) {
-    return false;
+  if (std::pair(seen.generation, seen.version) > std::pair(known_.generation, known_.version)) {
+    known_ = seen;
   }
-  const bool is_new = seen.pact && known_.pact != *seen.pact;
-  known_ = seen;
-  cluster_.lease().Expect(known_.pact);
-  if (known_.pact && !heir_) heir_.emplace(cluster_.network());
+  std::optional<Pact> pact = known_.pact;
+  if (!pact && known_.witness) pact = cluster_.lease().presumed();
+  const bool is_new = std::exchange(pact_, pact) != pact && pact;
+  cluster_.lease().Expect(pact_);
+  if (pact_ && !heir_) heir_.emplace(cluster_.network());
   return is_new;
 }
 
@@ -61,7 +62,8 @@ void LeaseKeeper::Renew(const Pact& pact, bool is_new) {
   const Duration left = cluster_.lease().Left(pact.number);
   // All nodes are short at the start of a pact, and must not all call out.
   const bool is_starving = left < pact.lease() / 2 && !is_new;
-  if (is_caller || is_starving) {
+  const bool has_heir = known_.FindPeer(known_.witness->HeirOf(known_.name)) != nullptr;
+  if (has_heir && (is_caller || is_starving)) {
     const Instant now = BootNow();
     const RenewLease request{pact};
     const CallOptions options = CallWithin(pact);

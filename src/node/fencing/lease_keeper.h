@@ -23,7 +23,8 @@ class LeaseKeeper {
   void Extend(const Pact& pact, Instant until);
 
   Cluster& cluster_;
-  Settings known_;  // The latest. The view goes back if etcd does, and the logs do not.
+  Settings known_;            // The latest. The view goes back if etcd does, and the logs do not.
+  std::optional<Pact> pact_;  // Theirs, or else the presumed one.
   std::optional<HeirLine> heir_;
   size_t next_caller_ = Raw(cluster_.self());
   std::optional<NodeId> last_giver_;  // Whose answer last extended the lease.

@@ -44,13 +44,24 @@ struct ArmPact {
   HARBOR_FIELDS(pact);
 };
 
+// Whether the heir would promote itself. The witness passes it on to the primary.
+struct FailoverForecast {
+  Ruling pact;
+  std::string obstacle;  // Empty if it would.
+  HARBOR_FIELDS(pact, obstacle);
+};
+
 struct WitnessReport {
   // A primary that has not called for this long is taken for gone. Safety does not rest on it.
   static constexpr Duration kSilence = 2500ms;
 
   PactLedger ledger;
   bool hears_primary = false;
-  HARBOR_FIELDS(ledger, hears_primary);
+  std::optional<FailoverForecast> forecast;  // The heir's latest, if that is recent.
+
+  // Whether the primary still gets its leases there, for this pact.
+  bool Renews(const Ruling& pact) const { return hears_primary && ledger.granted != pact; }
+  HARBOR_FIELDS(ledger, hears_primary, forecast);
 };
 
 // Swaps news of promotions with the witness, and may ask it for a grant.
@@ -63,7 +74,28 @@ struct AskWitness {
   bool is_primary = false;
   std::optional<Pact> claim;  // The ledger shows whether it was granted.
   bool force = false;         // Grant it even while the primary is heard.
-  HARBOR_FIELDS(latest, leader, is_primary, claim, force);
+  std::optional<FailoverForecast> forecast;
+  HARBOR_FIELDS(latest, leader, is_primary, claim, force, forecast);
+};
+
+// From a primary that is in doubt. See start_check.h. Yields whether that clears it.
+struct CheckStart {
+  static constexpr std::string_view kMethod = "mirror.check_start";
+  using Reply = bool;
+
+  Reign reign;
+  std::optional<Ruling> pact;  // The one in its settings.
+  HARBOR_FIELDS(reign, pact);
+};
+
+// Tells that process of the witness that a cleared primary has no pact with an earlier one.
+struct NoteNoPact {
+  static constexpr std::string_view kMethod = "mirror.no_pact";
+  using Reply = Empty;
+
+  Reign reign;
+  uint64_t witness_run = 0;
+  HARBOR_FIELDS(reign, witness_run);
 };
 
 // Has a node pass the question on, since an operator's machine may not reach the witness.

@@ -6,12 +6,14 @@
 #include "core/runtime/promise.h"
 #include "mirror/sites/reign_news.h"
 #include "mirror/wire/own_settings.h"
+#include "node/fencing/start_check.h"
 #include "node/messages/log_messages.h"
 
 namespace harbor {
 namespace {
 
 constexpr Duration kStepInterval = 1s;
+constexpr Duration kLongestWaitForClearing = 2s;
 constexpr Duration kSteadyPact = 10min;
 
 template <class T>
@@ -23,6 +25,11 @@ std::string ProblemOf(std::string_view party, const Result<T>& answer) {
 
 Bytes RoleAndPactOf(const Settings& own) {
   return Pack(std::tuple(own.role, own.followed, own.witness, own.pact));
+}
+
+void Forget(Settings& settings, const Pact& ended) {
+  if (settings.pact == ended) settings.pact.reset();
+  if (settings.broken_pact && settings.broken_pact->pact == ended) settings.broken_pact.reset();
 }
 
 std::string TheWitness(const Settings& own) { return "the witness at " + own.witness->address; }
@@ -38,6 +45,7 @@ Contact PactKeeper::Watch::Note(std::string problem) {
 PactKeeper::PactKeeper(Cluster& cluster, RpcServer& server) : cluster_(cluster) {
   server.Handle<LeavePact>([this](LeavePact) { return Leave(); });
   scope_.Spawn(Run());
+  scope_.Spawn(KeepEndingBrokenPact());
 }
 
 Added<FenceStatus> PactKeeper::status() const {
@@ -95,8 +103,9 @@ Task<> PactKeeper::Step(Settings own) {
 
 Task<PactLedger> PactKeeper::SwapNews(Settings own) {
   const ReignNews news = NewsOf(own);
-  const auto [ledger, hears_primary] = co_await CallWitness(
+  const auto [ledger, hears_primary, forecast] = co_await CallWitness(
       cluster_.network(), *own.witness, AskWitness{news.latest, news.leader, own.TakesWrites()});
+  scope_.Spawn(TellIfNoPact(cluster_, ledger));
   if (ledger.latest.Supersedes(news.latest) && !cluster_.network().IsReceiver(ledger.leader)) {
     std::ignore = co_await Try(NoteReign(cluster_, ledger.latest, ledger.leader));
   }
@@ -121,6 +130,7 @@ Task<> PactKeeper::StepAsPrimary(Settings own) {
   const PactPlan plan = PlanPact(own, facts);
   charge_->obstacle = plan.obstacle;
   charge_->obstacle_is_of = RoleAndPactOf(own);
+  if (cluster_.lease().presumed() && plan.step != PactPlan::Step::kArm) co_return;
   if (plan.step == PactPlan::Step::kMake) co_await Make(own, facts.ledger.run);
   if (plan.step == PactPlan::Step::kArm) co_await Arm(own);
   if (plan.step == PactPlan::Step::kEnd) {
@@ -141,7 +151,7 @@ Task<> PactKeeper::Arm(Settings own) {
   const Pact& pact = *own.pact;
   if (std::exchange(charge_->bound_pact, pact.number) != pact.number) charge_->bound.clear();
   Gather<LogDescription> logs;
-  for (uint32_t number = 0; number < own.logs; ++number) {
+  for (uint32_t number = 0; number < cluster_.view().log_count(); ++number) {
     const LogId log{number};
     if (charge_->bound.contains(log)) continue;
     logs.Add(number,
@@ -153,7 +163,7 @@ Task<> PactKeeper::Arm(Settings own) {
       charge_->bound.insert(static_cast<LogId>(log->tag));
     }
   }
-  if (charge_->bound.size() < own.logs) co_return;
+  if (charge_->bound.size() < cluster_.view().log_count()) co_return;
   co_await CallWitness(cluster_.network(), *own.witness, ArmPact{pact});
   spdlog::info("this cluster serves on a lease, so a promotion can fence it");
 }
@@ -173,12 +183,42 @@ Task<> PactKeeper::End(Settings own, bool ask_witness, bool ask_heir) {
     Fail(Fault::kUnavailable, "{}; {}", ProblemOf(TheWitness(own), by_witness),
          ProblemOf(TheHeir(own), by_heir));
   }
-  co_await ChangeOwnSettings(cluster_, [pact = request.pact](Settings& settings) {
-    if (settings.pact == pact) settings.pact.reset();
-  });
+  co_await ChangeOwnSettings(cluster_,
+                             [pact = request.pact](Settings& settings) { Forget(settings, pact); });
+}
+
+Task<> PactKeeper::KeepEndingBrokenPact() {
+  while (true) {
+    while (!cluster_.settings().broken_pact || !IsInCharge(cluster_)) {
+      co_await cluster_.changed().Wait();
+    }
+    std::ignore = co_await Try(EndBrokenPact(cluster_.settings()));
+    co_await Sleep(kStepInterval);
+  }
+}
+
+// If the pact has been used, the witness may at least tell of that promotion.
+Task<> PactKeeper::EndBrokenPact(Settings own) {
+  own.pact = own.broken_pact->pact;
+  own.witness = own.broken_pact->witness;
+  Result<PactLedger> ledger = co_await Try(SwapNews(own));
+  if (ledger.ok() && ledger->run != own.pact->witness_run) {
+    co_await ChangeOwnSettings(cluster_,
+                               [pact = *own.pact](Settings& settings) { Forget(settings, pact); });
+  } else {
+    co_await End(own, ledger.ok(), own.FindPeer(own.witness->HeirOf(own.name)) != nullptr);
+  }
+  spdlog::info("no promotion can use the pact that was dropped by force");
 }
 
 Task<Empty> PactKeeper::Leave() {
+  for (const Instant give_up = Now() + kLongestWaitForClearing; cluster_.lease().presumed();) {
+    if (co_await cluster_.changed().Wait(give_up)) continue;
+    Fail(
+        Fault::kUnavailable,
+        "all its nodes have restarted, and the witness has yet to confirm that they have forgotten "
+        "no pact");
+  }
   co_await cluster_.Commit({.get = {SettingsKey()}});
   if (cluster_.settings().pact) co_await End(cluster_.settings(), true, true);
   co_return {};

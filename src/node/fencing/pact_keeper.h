@@ -48,6 +48,8 @@ class PactKeeper {
   Task<> Arm(Settings own);
   Task<> End(Settings own, bool ask_witness, bool ask_heir);
   Task<Empty> Leave();
+  Task<> KeepEndingBrokenPact();
+  Task<> EndBrokenPact(Settings own);
 
   Cluster& cluster_;
   std::optional<Charge> charge_;

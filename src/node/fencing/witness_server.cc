@@ -26,6 +26,13 @@ WitnessServer::WitnessServer(Network& network) : network_(network) {
     spdlog::info("pact {} has ended", request.pact.number.version);
     return Ready(Empty{});
   });
+  server_.Handle<CheckStart>([this](const CheckStart& check) {
+    return Ready(HistoryOf(check.reign, "", true).ledger.CheckStart(check.reign, check.pact));
+  });
+  server_.Handle<NoteNoPact>([this](const NoteNoPact& note) {
+    if (note.witness_run == run_) HistoryOf(note.reign, "", true).ledger.NoteKnown(note.reign);
+    return Ready(Empty{});
+  });
   server_.Handle<AskWitness>([this](const AskWitness& request) { return Ready(Answer(request)); });
   network_.Serve(&server_);
 }
@@ -47,13 +54,15 @@ WitnessServer::History& WitnessServer::HistoryOf(const Reign& reign, const std::
 }
 
 WitnessReport WitnessServer::Answer(const AskWitness& question) {
-  auto& [ledger, heard_at, told_at] =
+  auto& [ledger, heard_at, told_at, forecast, forecast_at] =
       HistoryOf(question.latest, question.leader, question.is_primary);
+  if (question.forecast) std::tie(forecast, forecast_at) = std::pair(question.forecast, Now());
+  if (Now() >= forecast_at + WitnessReport::kSilence) forecast.reset();
   const bool hears_primary = heard_at && Now() < *heard_at + WitnessReport::kSilence;
   if (question.claim && (question.force || !hears_primary) && ledger.Grant(*question.claim)) {
     spdlog::warn("pact {} is granted for a promotion", question.claim->number.version);
   }
-  return {ledger, hears_primary};
+  return {ledger, hears_primary, forecast};
 }
 
 }  // namespace harbor

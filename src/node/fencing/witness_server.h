@@ -16,6 +16,8 @@ class WitnessServer {
     PactLedger ledger;
     std::optional<Instant> heard_at;  // From the primary of the latest reign.
     Instant told_at{};                // Of that reign, by any site.
+    std::optional<FailoverForecast> forecast;
+    Instant forecast_at{};
   };
 
   History& HistoryOf(const Reign& reign, const std::string& leader, bool is_from_primary);

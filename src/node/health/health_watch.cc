@@ -127,7 +127,7 @@ Task<> HealthWatch::TakeSamples() {
 Delays HealthWatch::Report() const {
   Delays delays = delays_;
   delays.cpu_quota_us = std::llround(surroundings_.cpu_quota().value_or(0) * (kSamplePeriod / 1us));
-  for (uint32_t log = 0; log < cluster_.settings().logs && !delays.opens_logs; ++log) {
+  for (uint32_t log = 0; log < cluster_.view().log_count() && !delays.opens_logs; ++log) {
     delays.opens_logs =
         cluster_.view().OwnerOf(LogId{log}).node == cluster_.self() && !serves_(LogId{log});
   }
@@ -191,7 +191,7 @@ std::vector<NodeId> HealthWatch::PickFellows() {
   }
   // Beside idle nodes, any busy one would stand out.
   std::set<NodeId> owners;
-  for (uint32_t log = 0; log < cluster_.settings().logs; ++log) {
+  for (uint32_t log = 0; log < cluster_.view().log_count(); ++log) {
     owners.insert(cluster_.view().OwnerOf(LogId{log}).node);
   }
   std::vector<NodeId> busy;

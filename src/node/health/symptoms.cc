@@ -32,10 +32,16 @@ constexpr Rule kFarSlower{8, 4, 2, 5};
 constexpr Rule kFitfullySlower{kSamples, 10, 5, 3};
 constexpr Rule kStillSlower{20, 3, 3, 2};
 
-// An idle disk only seems quick.
-bool HasTimedItsDisk(const Delays& delays) {
-  constexpr size_t kPeriods = 4;
-  return delays.Reached(Symptom::kDisk, kPeriods, kFarSlower.latest) != Samples::kNone;
+// An idle disk only seems quick, so two disks are compared in the periods that both have timed.
+Duration DiskDelayBeside(const Delays& fellow, const Rule& rule, const Delays& own) {
+  if (!own.longest.contains(Symptom::kDisk) || !fellow.longest.contains(Symptom::kDisk)) return {};
+  Samples shared = own.longest.at(Symptom::kDisk);
+  const std::vector<int64_t>& theirs = fellow.longest.at(Symptom::kDisk).newest_first_us;
+  for (size_t age = 0; age < shared.newest_first_us.size(); ++age) {
+    const bool timed = age < theirs.size() && theirs[age] * 1us != Samples::kNone;
+    if (!timed) shared.newest_first_us[age] = Samples::kNone / 1us;
+  }
+  return shared.Reached(rule.own_count, rule.latest);
 }
 
 // Whether a disk has been this late in the latest periods, and in none before them.
@@ -86,8 +92,8 @@ bool Meets(const Rule& rule, Symptom symptom, Duration floor, const Delays& own,
   const size_t better = std::ranges::count_if(fellows, [&](const FellowDelays& fellow) {
     // While most nodes are opening logs, as at a start, a move only adds one more opening.
     if (!fellow || fellow->opens_logs) return false;
-    if (symptom == Symptom::kDisk && !HasTimedItsDisk(*fellow)) return false;
-    const Duration fault = delay - DueToWork(rule, symptom, own, *fellow);
+    const Duration beside = symptom == Symptom::kDisk ? DiskDelayBeside(*fellow, rule, own) : delay;
+    const Duration fault = beside - DueToWork(rule, symptom, own, *fellow);
     const Duration bar = fault / rule.factor;
     // When noise sets in on all disks, their quiet past says nothing.
     if (symptom == Symptom::kDisk && HasTurnedNoisy(*fellow, bar, kFarSlower.latest)) return false;

@@ -1,6 +1,5 @@
 #include "node/health/symptoms.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace harbor {
@@ -86,8 +85,8 @@ TEST(Symptoms, ABurstThatIdleFellowsHaveJustTimedMakesNoDiskStandOut) {
   EXPECT_FALSE(StandsOutAfterASharedBurst(0));
 }
 
-TEST(OpenBug, ADiskStandsOutByAnOldBurstThatIdleFellowsTimedOnlyInPart) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(StandsOutAfterASharedBurst(25)), "StandsOut");
+TEST(Symptoms, AnOldBurstThatIdleFellowsTimedOnlyInPartMakesNoDiskStandOut) {
+  EXPECT_FALSE(StandsOutAfterASharedBurst(25));
 }
 
 // What a node has in every period.

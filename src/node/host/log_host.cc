@@ -16,7 +16,10 @@
 #include "log/owner/filling.h"
 #include "log/owner/lending.h"
 #include "mirror/loss/loss_notice.h"
+#include "mirror/loss/may_lack.h"
+#include "mirror/sites/following.h"
 #include "node/host/busy_watch.h"
+#include "node/host/heir_feed.h"
 
 namespace harbor {
 namespace {
@@ -80,7 +83,7 @@ Task<> MakeLossesKnown(LogContext& context) {
   co_await VoidGrantsWhileLost(context, [&] {
     const Settings& settings = context.cluster.settings();
     const LogId log = context.claim.log();
-    if (Raw(log) < settings.logs && settings.TakesEntries()) {
+    if (Raw(log) < context.cluster.view().log_count() && settings.TakesEntries()) {
       notices.Spawn(GiveNoticeOfLoss(context.cluster, log));
     }
   });
@@ -95,6 +98,16 @@ Task<> OutlastWrites(const Executor& executor) {
   while (executor.HasWritesUnderWay()) {
     co_await Sleep(kLastCommitWait);
   }
+}
+
+Added<std::string> WhyForceIsNeeded(const OpenLog& open_log) {
+  if (!open_log.whole()) return {};
+  const Settings& own = open_log.context.cluster.settings();
+  const std::string why = WhyMayLack(
+      own, own.awaited,
+      {open_log.id(), open_log.state().history, open_log.entries.last(), ReignOf(open_log),
+       GoalToMeet(open_log), open_log.arrears.lack().value_or(KnownLack{})});
+  return why.empty() ? Added<std::string>{} : Added<std::string>{why};
 }
 
 LogStatus StatusOf(LogHost::Hosted& open) {
@@ -137,6 +150,7 @@ LogStatus StatusOf(LogHost::Hosted& open) {
   status.stalled_ms = open.stalls.stalled_for() / 1ms;
   if (state.settings.TakesEntries() && end.position > 0) {
     status.staleness_ms = open_log.executor.clock().StalenessMs();
+    status.may_lack = WhyForceIsNeeded(open_log);
   }
   return status;
 }
@@ -155,6 +169,8 @@ LogHost::Hosted::Hosted(LogContext& context, TakenOver taken, LogHost& host)
     : open_log(context, std::move(taken), host.engines_, host.repairer_),
       mirror(open_log, host.links_, host.options_.mirror) {
   if (context.writable()) open_log.scope.Spawn(ReleasePinsOfBranches(open_log));
+  if (context.writable() && !IsBranchLog(open_log.id()))
+    open_log.scope.Spawn(KeepHeirWarm(open_log));
 }
 
 Task<> LogHost::Run() {
@@ -272,7 +288,7 @@ Task<> LogHost::Hold(LogId log) {
 Duration LogHost::PauseAfterFailing(LogId log) {
   // A log with an owner in name is claimed when that node starts, as all may be doing.
   const size_t rivals =
-      ownerless_since_.contains(log) ? ownerless_since_.size() : view().settings.logs;
+      ownerless_since_.contains(log) ? ownerless_since_.size() : view().log_count();
   return retries_.try_emplace(log, BackoffAmong(rivals, kClaimPause)).first->second.Next();
 }
 

@@ -2,8 +2,11 @@
 
 #include "cluster/members/placement/landing_streams.h"
 #include "core/runtime/backoff.h"
+#include "log/commit/warm_tails.h"
 #include "log/landing/lander.h"
 #include "mirror/log_mirror.h"
+#include "mirror/relay/receipt_copier.h"
+#include "mirror/relay/watermark_relay.h"
 #include "mirror/sites/following.h"
 #include "node/host/comparison.h"
 #include "node/host/consent_desk.h"
@@ -34,6 +37,7 @@ class LogHost final : public LogRouter {
       : cluster_(cluster), engines_(engines), repairer_(repairer), options_(options) {
     share_->disk_reserve = [&store] { return store.usage().reserve_bytes; };
     share_->disk_free = [&store] { return store.usage().free_bytes; };
+    share_->warm_tails = &warm_tails_;
     if (options.open_log.landing_bytes > 0) share_->sender = &sender_;
   }
 
@@ -44,6 +48,7 @@ class LogHost final : public LogRouter {
 
   std::shared_ptr<ServedLog> Find(LogId log) override;
   std::optional<Wait> WaitOf(LogId log) const override;
+  RelayedWatermarks* relayed() override { return &relay_; }
   const View& view() const override { return cluster_.view(); }
   WallMs Date() const override { return cluster_.clock().Civil(); }
   bool LacksLease() const override { return cluster_.lease().HasLapsed(); }
@@ -70,6 +75,8 @@ class LogHost final : public LogRouter {
   Task<> ConnectToSinks(LogId log);
 
   EngineFactory& engines() { return engines_; }
+  WatermarkRelay& relay() { return relay_; }
+  ReceiptCopier& copier() { return copier_; }
   NodeShare& share() { return *share_; }
   size_t log_count() const { return held_.size(); }
   std::vector<LogStatus> Status() const {
@@ -123,6 +130,9 @@ class LogHost final : public LogRouter {
   const CoreOptions& options_;
   const std::shared_ptr<NodeShare> share_ = std::make_shared<NodeShare>();
   PeerLinks links_{cluster_};
+  WarmTails warm_tails_{engines_};
+  WatermarkRelay relay_{cluster_};
+  ReceiptCopier copier_{cluster_};
   RecallDesk recalls_{cluster_, links_};
   StreamSender sender_{cluster_, std::bind_front(&LogHost::Append, this)};
   std::map<LogId, Held> held_;

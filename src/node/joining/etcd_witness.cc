@@ -40,7 +40,7 @@ EtcdWitness::Known EtcdWitness::KnownFrom(const View& view) {
   for (const auto& [id, member] : view.members) {
     known.counts.changes += 1 + member.duty_changes;
   }
-  for (const LogId log : LogsAndPossibleStreams(view.settings.logs)) {
+  for (const LogId log : LogsAndPossibleStreams(view.log_count())) {
     known.counts.epochs += Raw(view.OwnerOf(log).epoch);
   }
   return known;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/members/placement/domains.h"
+#include "cluster/members/placement/former_owners.h"
 #include "cluster/members/records/branch_addresses.h"
 #include "cluster/members/records/first_settings.h"
 #include "cluster/members/records/levels.h"
@@ -311,6 +312,7 @@ Task<Member> Membership::Register(const View& view, bool disk_is_new) {
     record.duty_changes = known->duty_changes;
     if (record.duty == Duty::kEvicted) record.Readmit();
   }
+  NoteFormerAddresses(view, record, cluster_.revision_ages().HourOld());
   RequireApartFromBranches(view, record);
   co_await CommitRecord(view, record);
   co_return record;

@@ -64,8 +64,9 @@ struct LogDescription {
   WallMs date_ms = 0;  // As its cluster agrees on it.
   Added<CatchUpGoal> catch_up;
   Added<SiteTime> time;
+  Added<int64_t> staleness_ms;  // The age of its last entry, if that is known.
   HARBOR_FIELDS(settings, history, origin, first, end, whole, writable, earliest_rewind, widening,
-                seed, date_ms, catch_up, time);
+                seed, date_ms, catch_up, time, staleness_ms);
 };
 
 // Linearizable. Waits until the log has bound this version of the settings, or a later one.

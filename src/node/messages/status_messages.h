@@ -5,9 +5,11 @@
 #include "cluster/members/records/settings.h"
 #include "log/directory/accepted_loss.h"
 #include "log/format/past_usage.h"
+#include "log/format/relayed_watermark.h"
 #include "log/state/gaps.h"
 #include "mirror/wire/detour_status.h"
 #include "mirror/wire/peer_status.h"
+#include "node/messages/user_comparison.h"
 #include "storage/repair/repairer.h"
 
 namespace harbor {
@@ -46,6 +48,7 @@ struct LogStatus {
   PastUsage past;
   Added<std::vector<Bytes>> prefixes;  // Of the keys that a filtered copy holds.
   Added<bool> keeps_keys;              // What it has lost can be built again.
+  Added<std::string> may_lack;         // Why a standby's log needs `promote --force`.
 
   bool MayHaveLostKeys() const { return has_lost && !keeps_keys.value_or(false); }
   // Without history and pins. Repair counts the whole only now and then.
@@ -53,7 +56,8 @@ struct LogStatus {
   HARBOR_FIELDS(id, epoch, open, writable, problem, role, settings_version, era, first, last,
                 applied, last_time_ms, seeding, source, staleness_ms, log_bytes, peers, health,
                 bytes_received, awaited, stalled_ms, has_lost, last_steady_ms, unreadable, remedy,
-                last_break, open_gaps, ruler, ruler_since, backlog_ms, past, prefixes, keeps_keys);
+                last_break, open_gaps, ruler, ruler_since, backlog_ms, past, prefixes, keeps_keys,
+                may_lack);
 };
 
 // Of a cluster that has a witness.
@@ -62,7 +66,10 @@ struct FenceStatus {
   // Only the node in charge says why a promotion could not fence the primary now. Empty if it
   // could.
   std::optional<std::string> obstacle;
-  HARBOR_FIELDS(lacks_lease, obstacle);
+  // Likewise, why a disaster would not be followed by a promotion now. Never set in manual mode.
+  std::optional<std::string> failover_obstacle;
+  uint64_t failovers_reported = 0;  // By this process, in the mode that only reports.
+  HARBOR_FIELDS(lacks_lease, obstacle, failover_obstacle, failovers_reported);
 };
 
 struct NodeStatus {
@@ -76,8 +83,10 @@ struct NodeStatus {
   std::vector<LogStatus> branch_logs;
   Added<FenceStatus> fence;
   Added<std::vector<DetourStatus>> detours;
+  Added<std::vector<RelayedWatermark>> relayed;
+  Added<std::vector<UserComparison>> users;
   HARBOR_FIELDS(name, disk_bytes, free_bytes, repair, logs, disk_problem, streams, branch_logs,
-                fence, detours);
+                fence, detours, relayed, users);
 };
 
 struct GetNodeStatus {

@@ -117,7 +117,7 @@ Task<std::optional<SinkTime>> OnCheckIn(LogHost& host, CheckIn request) {
 Task<Landed> OnLand(LogHost& host, Land request) {
   CheckRoute(host, request.route);
   Lander& lander = host.GetLander(request.stream);
-  co_return co_await LandFromPeer(lander, std::move(request));
+  co_return co_await LandFromPeer(lander, host.copier(), std::move(request));
 }
 
 Task<Empty> OnVoidGrants(LogHost& host, VoidGrants request) {
@@ -135,12 +135,15 @@ Task<Empty> OnForgetWatermark(LogHost& host, ForgetWatermark request) {
   co_return {};
 }
 
-Task<Empty> OnLossNotice(LogHost& host, LossNotice notice) {
+Task<Empty> OnLossNotice(Cluster& cluster, LogHost& host, LossNotice notice) {
   CheckRoute(host, notice.route);
   for (const Peer& peer : host.view().settings.peers) {
     if (peer.id == notice.route.from) notice.route.RequireFrom(peer.name);
   }
+  // First, since the log may not be open here yet.
+  Task<> relays_told = EndRelayingOf(cluster, notice.route.log, notice.route.from);
   host.Get(notice.route.log).mirror.NoteLossAt(notice.route.from);
+  co_await std::move(relays_told);
   co_return {};
 }
 
@@ -156,7 +159,7 @@ Task<Empty> OnOfferEvidence(LogHost& host, OfferEvidence offer) {
 }
 
 Task<Position> OnAcceptLoss(Cluster& cluster, LogHost& host, AcceptLoss request) {
-  const bool is_shipped = Raw(request.log) < cluster.settings().logs;
+  const bool is_shipped = Raw(request.log) < cluster.view().log_count();
   if (is_shipped && cluster.settings().TakesEntries() && host.HasLost(request.log)) {
     co_await GiveNoticeOfLoss(cluster, request.log);
   }
@@ -279,19 +282,22 @@ Task<LogDescription> Describe(OpenLog& open_log, DescribeLog request) {
   co_await open_log.ConfirmLast();
   const DirectoryState& state = open_log.state();
   const bool whole = open_log.whole();
-  co_return LogDescription{.settings = state.settings,
-                           .history = state.history,
-                           .origin = state.origin,
-                           .first = open_log.entries.first(),
-                           .end = open_log.entries.end(),
-                           .whole = whole,
-                           .writable = open_log.context.writable(),
-                           .earliest_rewind = whole ? state.checkpoints.front().high.position : 0,
-                           .widening = state.widening,
-                           .seed = state.seed,
-                           .date_ms = open_log.context.cluster.clock().Civil(),
-                           .catch_up = GoalToMeet(open_log),
-                           .time = open_log.context.cluster.clock().Read()};
+  LogDescription description{.settings = state.settings,
+                             .history = state.history,
+                             .origin = state.origin,
+                             .first = open_log.entries.first(),
+                             .end = open_log.entries.end(),
+                             .whole = whole,
+                             .writable = open_log.context.writable(),
+                             .earliest_rewind = whole ? state.checkpoints.front().high.position : 0,
+                             .widening = state.widening,
+                             .seed = state.seed,
+                             .date_ms = open_log.context.cluster.clock().Civil(),
+                             .catch_up = GoalToMeet(open_log),
+                             .time = open_log.context.cluster.clock().Read()};
+  if (const auto age_ms = open_log.executor.clock().StalenessMs())
+    description.staleness_ms = *age_ms;
+  co_return description;
 }
 
 Task<Position> FindPosition(OpenLog& open_log, FindPositionBefore request) {
@@ -355,12 +361,15 @@ void HandleComparison(RpcServer& server, LogHost& host) {
 
 void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   server.Handle<Locate>([&cluster](Locate request) { return OnLocate(cluster, request); });
+  host.relay().Serve(server);
   ServeWhereabouts(server, cluster);
   ServeWords(server, cluster);
   ServeAges(server, cluster);
   server.Handle<WarmTables>([&cluster, &host](WarmTables request) {
     return OnWarmTables(cluster, host.engines(), std::move(request));
   });
+  server.Handle<WarmEntries>(
+      [&host](WarmEntries entries) { return host.share().warm_tails->Add(std::move(entries)); });
   server.Handle<PrepareToInherit>([&cluster, &host](PrepareToInherit request) {
     return OnPrepareToInherit(cluster, host, std::move(request));
   });
@@ -375,7 +384,8 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
       [&host](OfferEvidence offer) { return OnOfferEvidence(host, std::move(offer)); });
   server.Handle<AcceptLoss>(
       [&cluster, &host](AcceptLoss request) { return OnAcceptLoss(cluster, host, request); });
-  server.Handle<LossNotice>([&host](LossNotice notice) { return OnLossNotice(host, notice); });
+  server.Handle<LossNotice>(
+      [&cluster, &host](LossNotice notice) { return OnLossNotice(cluster, host, notice); });
   server.Handle<CheckIn>([&host](CheckIn request) { return OnCheckIn(host, std::move(request)); });
   server.Handle<Land>([&host](Land request) { return OnLand(host, std::move(request)); });
   server.Handle<AppendPieces>(

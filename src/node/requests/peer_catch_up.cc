@@ -142,7 +142,7 @@ void ServePeerCatchUp(RpcServer& server, LogRouter& logs) {
 
 Task<std::vector<Filter>> AwaitPeerCatchUp(Cluster& cluster, std::string peer) {
   std::map<LogId, std::optional<Position>> missing;
-  for (uint32_t log = 0; log < cluster.settings().logs; ++log) {
+  for (uint32_t log = 0; log < cluster.view().log_count(); ++log) {
     missing[LogId{log}];
   }
   std::vector<Filter> filters;

@@ -30,7 +30,7 @@ Task<std::optional<PrimaryMap>> PrimarySearch::Answer(FindPrimary request) {
 void PrimarySearch::AskNeighbours(FindPrimary request, Gather<FindPrimary::Reply>& answers) {
   const Peer source = source_();
   if (source.addresses.empty() && !request.from_fellow) {
-    const LogId log{turn_ % cluster_.settings().logs};
+    const LogId log{turn_ % cluster_.view().log_count()};
     request.from_fellow = true;
     answers.Add(0, cluster_.Call(cluster_.view().OwnerOf(log).node, request, kAskOptions));
   }

@@ -46,7 +46,7 @@ using Rulers = std::vector<std::pair<RulerId, Position>>;
 // `passed` are the last rulers whose changes were found to lie before the cut. They stay there, so
 // the logs need not be read again.
 Task<> Publish(Cluster& cluster, Rulers& passed) {
-  const uint32_t logs = cluster.settings().logs;
+  const uint32_t logs = cluster.view().log_count();
   const MetaStore::Revision settings_revision = cluster.view().RevisionOf(SettingsKey());
   std::set<NodeId> owners;
   for (uint32_t log = 0; log < logs; ++log) {

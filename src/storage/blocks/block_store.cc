@@ -110,6 +110,7 @@ Task<> Store::Watch() {
     if (!was_replayed && journal_.recovered()) loaded = co_await Try(Load());
     load_problem_ = loaded.Is(Fault::kIo) ? loaded.error().what() : "";
     resting_.PutOldToRest();
+    open_tables_.CloseOld();
     co_await Blocking([files = files_] { files->WriteTails(); });
     co_await MeasureSpace();
     co_await journal_.CheckFiles();

@@ -19,28 +19,37 @@ Joined ReadJoined(File& file, std::span<const ByteRange> ranges, Bytes room) {
 }
 
 // A try that must not wait still starts the read. So the disk works on all misses side by side.
-std::vector<Bytes> ReadEach(Disk& disk, std::span<const CopyRange> reads) {
+EachRead ReadEach(Disk& disk, std::span<const CopyRange> reads) {
   std::vector<Bytes> replies(reads.size());
+  OpenTables::Files cached;
   for (const bool may_wait : {false, true}) {
     for (size_t i = 0; i < reads.size(); ++i) {
       if (!replies[i].empty()) continue;
       const auto [offset, size] = reads[i].range;
       try {
-        const auto file = disk.OpenToRead(PathOf(reads[i].copy));
+        const auto known = cached.find(reads[i].copy);
+        const auto file =
+            known != cached.end() ? known->second : disk.OpenToRead(PathOf(reads[i].copy));
         Bytes bytes = may_wait ? file->Read(offset, size) : Bytes(size, '\0');
-        if (may_wait || file->ReadCached(bytes, offset)) replies[i] = std::move(bytes);
+        if (!may_wait && !file->ReadCached(bytes, offset)) continue;
+        replies[i] = std::move(bytes);
+        if (!may_wait && file->IsInMemory(offset, size)) cached.emplace(reads[i].copy, file);
       } catch (const Error&) {
         replies[i].clear();
       }
     }
   }
   for (size_t i = 0; i < reads.size(); ++i) {
-    if (const std::optional<CellCut>& cut = reads[i].cut) {
-      replies[i] = cut->format.CheckedPayload(cut->data_block, reads[i].range.offset, replies[i],
-                                              cut->payload.offset, cut->payload.size);
-    }
+    replies[i] = CutAsAsked(reads[i], std::move(replies[i]));
   }
-  return replies;
+  return {std::move(replies), std::move(cached)};
+}
+
+Bytes CutAsAsked(const CopyRange& read, Bytes bytes) {
+  if (!read.cut) return bytes;
+  const CellCut& cut = *read.cut;
+  return cut.format.CheckedPayload(cut.data_block, read.range.offset, bytes, cut.payload.offset,
+                                   cut.payload.size);
 }
 
 Bytes SumOf(BytesView joined, std::span<const ByteRange> ranges, const CellSum& sum) {

@@ -4,6 +4,7 @@
 
 #include "core/runtime/disk.h"
 #include "storage/blocks/messages.h"
+#include "storage/blocks/open_tables.h"
 
 namespace harbor {
 
@@ -16,8 +17,15 @@ struct Joined {
 // Blocks. The bytes are put in `room`.
 Joined ReadJoined(File& file, std::span<const ByteRange> ranges, Bytes room);
 
+struct EachRead {
+  std::vector<Bytes> replies;
+  OpenTables::Files cached;  // Those that had a range in memory.
+};
+
 // Blocks. As ReadCopies.
-std::vector<Bytes> ReadEach(Disk& disk, std::span<const CopyRange> reads);
+EachRead ReadEach(Disk& disk, std::span<const CopyRange> reads);
+// The reply to a read that has found these bytes.
+Bytes CutAsAsked(const CopyRange& read, Bytes bytes);
 
 // The weighted sum of the ranges in `joined`. Throws kIo unless they are all there, and intact.
 Bytes SumOf(BytesView joined, std::span<const ByteRange> ranges, const CellSum& sum);

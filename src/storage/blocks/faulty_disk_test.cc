@@ -132,6 +132,24 @@ TEST(FaultyDisk, AReadOnlyDiskServesWhatItHas) {
   EXPECT_EQ(rig.List().size(), 1);
 }
 
+TEST(FaultyDisk, ATableThatIsKeptOpenShowsItsFaultsAndItsDeletion) {
+  Rig rig;
+  const Bytes stored = RandomBytes(rig.world.rng(), kMiB);
+  *rig.Append(TableId(1), 0, stored, Priority::kFlush);
+  const auto read = [&](uint64_t offset) {
+    return rig.Ask(ReadCopies{{{TableId(1), {offset, 9}}}})->at(0);
+  };
+  EXPECT_EQ(read(5), stored.substr(5, 9));
+  EXPECT_EQ(read(70'000), stored.substr(70'000, 9));
+  EXPECT_EQ(read(kMiB), "");
+  rig.node.drive().dead = true;
+  EXPECT_EQ(read(5), "");
+  rig.node.drive().dead = false;
+  EXPECT_EQ(read(5), stored.substr(5, 9));
+  *rig.Ask(DeleteCopies{kEpoch, {TableId(1)}});
+  EXPECT_EQ(read(5), "");
+}
+
 void ExpectSwept(Rig& rig) {
   for (const StoredCopy& copy : rig.List()) {
     *rig.Ask(DeleteCopies{kEpoch, {copy.id}});

@@ -10,6 +10,7 @@
 #include "storage/blocks/disk_scheduler.h"
 #include "storage/blocks/disk_space.h"
 #include "storage/blocks/journal.h"
+#include "storage/blocks/open_tables.h"
 #include "storage/blocks/read_watch.h"
 #include "storage/blocks/resting_tables.h"
 #include "storage/blocks/write_watch.h"
@@ -87,6 +88,7 @@ class Store final : public BlockStore {
   WriteWatch writes_;
   ReadWatch reads_;
   CachedReads cached_;
+  OpenTables open_tables_;
   CheckedReads checked_{std::bind_front(&Store::ReadMany, this)};
   std::shared_ptr<LocalCache> local_cache_;
   Incarnation incarnation_;

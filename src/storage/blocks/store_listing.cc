@@ -43,6 +43,7 @@ Task<> Store::Erase(LogId log) {
 
 Task<> Store::RemoveAll(std::vector<CopyId> ids, Future<> done) {
   for (const CopyId& id : ids) {
+    open_tables_.Close(id);
     // An append that is still on its way must not bring the copy back.
     if (deleted_.insert(id).second) deleted_in_order_.push_back(id);
     if (deleted_in_order_.size() > kMaxTombstones) {

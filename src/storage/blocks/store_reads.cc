@@ -86,10 +86,18 @@ Task<std::vector<Bytes>> Store::ReadSmall(ReadCopies request) {
     total += std::min<uint64_t>(read.range.size, kMaxMessageBytes);
   }
   if (total >= kMaxMessageBytes) Fail(Fault::kInvalid, "{} bytes are too many to read", total);
+  if (std::optional<std::vector<Bytes>> replies = open_tables_.Read(request.reads)) {
+    scheduler_.NoteDemand(total);
+    co_return std::move(*replies);
+  }
   auto read = [files = files_, reads = std::move(request.reads)] {
     return ReadEach(files->disk(), reads);
   };
-  co_return co_await scheduler_.Run(Priority::kRead, total, std::move(read));
+  EachRead each = co_await scheduler_.Run(Priority::kRead, total, std::move(read));
+  for (auto& [copy, file] : each.cached) {
+    if (!deleted_.contains(copy)) open_tables_.Keep(copy, std::move(file));
+  }
+  co_return std::move(each.replies);
 }
 
 // The file has at most `length` bytes, or is gone.

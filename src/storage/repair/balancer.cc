@@ -135,7 +135,7 @@ Task<Balancer::ByNode> Balancer::FindEmptyDisks(const Shares& shares) {
   // This margin is tighter than the one for a single log. All logs fill a disk at once, and those
   // that come late give nothing if it is already within the margin.
   constexpr double kMargin = 0.1;
-  const double noise = shares.Noise(cluster_.settings().logs, 1);
+  const double noise = shares.Noise(cluster_.view().log_count(), 1);
   ByNode disks = KnownDisks(shares);
   const ByNode doubted = FarBelow(Mean(disks), disks, kMargin, noise);
   if (doubted.empty()) co_return doubted;

@@ -26,7 +26,7 @@ constexpr std::chrono::duration<double> kLongestSpread = 2s;
 // With fewer logs than nodes, an owner orders the work of several nodes.
 double Pacer::LeastShare() const {
   const auto nodes = static_cast<double>(cluster_.view().members.size());
-  return std::max(1.0, nodes / std::max(cluster_.settings().logs, 1U));
+  return std::max(1.0, nodes / std::max(cluster_.view().log_count(), 1U));
 }
 
 // An owner with more to rebuild than the others gets more, or it would go on long after them.

@@ -90,7 +90,7 @@ bool Rebuilder::MayRefill(NodeId node, std::span<const NodeId> others) const {
   const Member* member = cluster_.view().Find(node);
   return cluster_.Healthy(node) && member->TakesWork() && !member->Full() && !member->slow &&
          !ledger_.DiskFails(node) && DomainHasRoom(cluster_.view(), others, node) &&
-         ledger_.bytes_to_rebuild() * cluster_.settings().logs <= kMaxRefillBytes;
+         ledger_.bytes_to_rebuild() * cluster_.view().log_count() <= kMaxRefillBytes;
 }
 
 // Of a few draws, the node that has waited longest. With one draw some workers get half as much

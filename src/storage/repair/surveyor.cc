@@ -52,7 +52,7 @@ Task<> Surveyor::SurveyNewcomers() {
 // A node sweeps at about one pace, however many logs it owns.
 size_t Surveyor::RoundsPerStep() const {
   return std::max<size_t>(
-      cluster_.settings().logs / std::max(cluster_.view().members.size(), kFewLogs), 1);
+      cluster_.view().log_count() / std::max(cluster_.view().members.size(), kFewLogs), 1);
 }
 
 // The node before those whose turn it is by the cluster's time. So a new owner goes on about where

@@ -17,14 +17,17 @@ class HedgePolicy {
 
   // Hedges may add half as many calls again as were meant, so that they cause no overload.
   void NoteReads(size_t reads) { half_calls_ = std::min(half_calls_ + reads, kMostSaved); }
-  bool Spend(size_t calls) {
-    if (half_calls_ < 2 * calls) return false;
-    half_calls_ -= 2 * calls;
+  // For one read that is coded over `k` holders, if that leaves enough for `kept` more. Each holder
+  // of a coded read sends several times the bytes that are wanted, so its call counts as four.
+  bool Spend(size_t k, size_t kept) {
+    const size_t cost = 2 * (k == 1 ? 1 : 4 * k);
+    if (half_calls_ < (1 + kept) * cost) return false;
+    half_calls_ -= cost;
     return true;
   }
 
  private:
-  static constexpr size_t kMostSaved = 4096;
+  static constexpr size_t kMostSaved = 8192;
 
   Duration usual_ = 5ms;
   size_t half_calls_ = 0;

@@ -153,8 +153,8 @@ Task<RecoveredExtent> RecoverExtent(Cluster& cluster, Epoch epoch, Extent extent
       const Question again{cluster, epoch, extent.holders[answer->tag],
                            patience[answer->tag].get()};
       answers.Add(answer->tag, FenceAndRead(again, ok ? kAskAgainInterval
-                                                      : RetryPause(cluster.settings(),
-                                                                   kRetryInterval, Now() - began)));
+                                                      : RetryPause(cluster.view(), kRetryInterval,
+                                                                   Now() - began)));
       if (Now() < report_at) continue;
     }
     // That answer, or an eviction, may have been the last that it needed.

@@ -10,6 +10,11 @@ namespace {
 
 // A holder reads a message's ranges on one thread, and answers once it has all.
 constexpr size_t kMaxRangesPerMessage = 32;
+// A loop that wakes this late is busy. The replies may be waiting for it, and hedges would add to
+// its work.
+constexpr Duration kBusyLoop = 500us;
+// Or the ordinary tail would leave no hedges for a holder that has stopped.
+constexpr size_t kKeptForOverdue = 16;
 
 class ReadGroup {
  public:
@@ -28,13 +33,16 @@ class ReadGroup {
     const Instant early = Now() + hedges_.delay();
     // Hedges are then free of the budget, so where all holders are busy it must come later too.
     const Instant late = Now() + std::max(HedgeDelay(Priority::kRead, 0), 2 * hedges_.delay());
+    const Instant overdue = early + (late - early) / 3;
     hedges_.NoteReads(reads_.size());
     AskHolders();
-    for (const Instant deadline : {early, late, kNever}) {
+    for (const Instant deadline : {early, overdue, late, kNever}) {
       if (left_ > 0) co_await all_done_.Wait(deadline);
+      if (deadline == early && Now() > early + kBusyLoop) continue;
+      const size_t kept = deadline == early ? kKeptForOverdue : 0;
       for (Read& read : reads_) {
         if (read.result || read.by_itself) continue;
-        if (deadline != late && !hedges_.Spend(read.range.extent.code.k)) continue;
+        if (deadline != late && !hedges_.Spend(read.range.extent.code.k, kept)) continue;
         scope_.Spawn(ReadByItself(read, BlockSet().set(read.block)));
       }
     }

@@ -106,6 +106,34 @@ TEST_P(SmallReads, HedgeEarlyOnlyAsFarAsEarlierReadsHavePaidFor) {
   EXPECT_LT(unpaid, 2 * slow);
 }
 
+TEST_P(SmallReads, DoNotHedgeEarlyIfTheirOwnLoopIsLate) {
+  for (int i = 0; i < 200; ++i) {
+    Read(50);
+  }
+  const Duration slow = HedgeDelay(Priority::kRead, 0);
+  rig_.HolderOf(extent_, 0).machine.Pause();
+  rig_.world.After(hedges_.delay() / 2, [this] { rig_.world.tester().Pause(); });
+  rig_.world.After(hedges_.delay() + 2ms, [this] { rig_.world.tester().Resume(); });
+  const Duration took = TimeToRead(100);
+  EXPECT_GE(took, slow / 3);
+  EXPECT_LT(took, slow);
+}
+
+TEST_P(SmallReads, AddLittleTrafficWhereEveryHolderIsOftenLate) {
+  size_t wanted_bytes = 0;
+  rig_.world.fabric().intercept = [&, count = 0](const sim::Fabric::Message& message) mutable {
+    if (!message.reply || !message.reply->ok()) return sim::Fabric::Fate{};
+    const bool is_first = message.method == ReadCopies::kMethod;
+    (is_first ? wanted_bytes : answered_bytes_) += (*message.reply)->size();
+    return sim::Fabric::Fate{.delay = is_first && ++count % 8 == 0 ? 60ms : 0ms};
+  };
+  answered_bytes_ = 0;
+  for (int i = 0; i < 100; ++i) {
+    EXPECT_EQ(Read(20), 0);
+  }
+  EXPECT_LT(answered_bytes_, wanted_bytes);
+}
+
 INSTANTIATE_TEST_SUITE_P(Codes, SmallReads, testing::Values(Code{1, 2}, Code{10, 4}));
 
 }  // namespace

@@ -57,10 +57,9 @@ class Pair(LocalPair):
         file = self.dir / "confirming.password"
         file.write_text("secret\n")
         self._login = "tester", "secret"
-        for cluster in ("primary", "dr"):
-            for user in (["default", "--confirm"], ["tester", "--local"]):
-                self.run(cluster, "user", "add", *user, "--access", "read-write",
-                         "--password-file", file)
+        for user in (["default", "--confirm"], ["tester", "--local"]):
+            self.run("primary", "user", "add", *user, "--access", "read-write",
+                     "--password-file", file)
         for node in self.processes(kind="node"):
             wait_until(lambda: _admits(node["client"], self._login), "the users to be loaded")
         return file

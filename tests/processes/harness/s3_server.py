@@ -1,3 +1,4 @@
+import hashlib
 import json
 import shutil
 import subprocess
@@ -47,11 +48,16 @@ class S3Server:
 
     def put(self, path):
         """Makes a bucket or an empty object, or as many as a range such as [1-9] in the path."""
+        return self.call("PUT", path).returncode == 0
+
+    def call(self, method, path, body=""):
+        digest = hashlib.sha256(body.encode()).hexdigest()
+        options = ["--data", body, "--header", f"x-amz-content-sha256: {digest}"] if body else []
         return subprocess.run(
             ["curl", "--disable", "--silent", "--fail", "--fail-early", "--noproxy", "*",
-             "--request", "PUT", "--aws-sigv4", "aws:amz:us-east-1:s3",
+             "--request", method, "--aws-sigv4", "aws:amz:us-east-1:s3", *options,
              "--user", f"{ACCESS_KEY}:{SECRET_KEY}", f"{self.endpoint}/{path}"],
-            capture_output=True).returncode == 0
+            capture_output=True, text=True)
 
     def write_credentials(self, file, **changes):
         keys = {"endpoint": self.endpoint, "access_key": ACCESS_KEY, "secret_key": SECRET_KEY}

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "cluster/members/placement/former_owners.h"
 #include "cluster/members/placement/planning.h"
 #include "core/base/slots.h"
 #include "testkit/simulator/client_ports.h"
@@ -29,7 +30,7 @@ class Scans : public testing::Test {
     Settle();
     for (int i = 0; i < 40; ++i) {
       const Bytes key = *keys.insert(fmt::format("pay{}", i));
-      Node* owner = site.Owner(LogOfSlot(SlotOf(key), scenario.plan().logs));
+      Node* owner = site.Owner(scenario.plan().log_map().LogOf(SlotOf(key)));
       EXPECT_EQ(Ask(*owner, {"SET", key, "1"}).text, "OK");
     }
   }
@@ -135,13 +136,41 @@ TEST_F(Scans, FollowALogThroughAMoveAndTheDeathOfItsNextOwner) {
   EXPECT_EQ(found, of_node);
 }
 
-TEST_F(Scans, AskEtcdSinceANodeMayNotHaveHeardOfALogThatIsHandedToIt) {
-  Node& node = scenario.Owner(site);
+TEST_F(Scans, RepeatNoMoreKeysWhileEtcdIsDown) {
+  const std::set<Node*> map = Map();
+  ScanAllBut(map);
+  const Keys before = std::exchange(found, {});
   site.etcd().down = true;
-  EXPECT_THAT(Page(node, "0"), StartsWith("CLUSTERDOWN SCAN needs etcd"));
-  site.etcd().down = false;
-  ScanAllBut(Map());
+  ScanAllBut(map);
   ExpectAllFound();
+  EXPECT_EQ(found, before);
+}
+
+TEST_F(Scans, MissNoLogThatIsHandedToANodeWhichCannotHearOfIt) {
+  Node& heir = scenario.Owner(site);
+  const std::vector<LogId> logs = scenario.logs();
+  const LogId log = *std::ranges::find_if(logs, [&](LogId id) { return site.Owner(id) != &heir; });
+  site.etcd().cut_off = {heir.name()};
+  const View view = site.view();
+  const Epoch next{Raw(view.OwnerOf(log).epoch) + 1};
+  site.etcd().Apply({.put = {{OwnerKey(log), PackMeta(NextOwner(view, log, heir.id(), next, 0))}}});
+  Bytes cursor = "0";
+  do {
+    cursor = Page(heir, cursor);
+  } while (cursor != "0" && std::isdigit(cursor.at(0)));
+  const auto is_missed = [&](const Bytes& key) {
+    return view.LogOf(SlotOf(key)) == log && !found.contains(key);
+  };
+  EXPECT_TRUE(cursor != "0" || std::ranges::none_of(keys, is_missed));
+}
+
+TEST_F(Scans, CoverEveryLogWhileEtcdAndAnyNodeAreSilent) {
+  Node& silent = scenario.Owner(site);
+  Drain(silent);
+  site.etcd().down = true;
+  silent.machine.LosePower();
+  Scan(scenario.Owner(site));
+  EXPECT_EQ(found, keys);
 }
 
 TEST_F(Scans, RepeatKeysForAnHourAndARestartBringsNoOldOnesBack) {

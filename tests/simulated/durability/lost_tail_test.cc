@@ -308,8 +308,18 @@ class ForgetfulStandby : public testing::TestWithParam<uint64_t> {
     ASSERT_EQ(IsReadShortAfter(20s), true);
     dr_.nodes().back().machine.Crash();
     scenario_.RunFor(20s);
-    // A probe that came first would keep it from being told. That is the open bug below.
     scenario_.intercept = OnlyQuestionsCross;
+    scenario_.RunFor(20s);
+  }
+
+  // It opens behind a cut. Its source then learns where its log ends, and is never asked.
+  void HearOnlyProbes() {
+    CutLink();
+    ASSERT_EQ(IsReadShortAfter(20s), true);
+    scenario_.intercept = [](const Scenario::Message& message) {
+      const bool probes = message.method == Locate::kMethod || message.method == Probe::kMethod;
+      return Scenario::Fate{.lost = CrossesLink(message) && !probes};
+    };
     scenario_.RunFor(20s);
   }
 
@@ -405,23 +415,37 @@ TEST_P(ForgetfulStandby, ThatWasNeverToldNeedsNoForce) {
   EXPECT_EQ(Refusal(), "");
 }
 
-// See journal/bugs/standby-that-was-told-of-a-loss-is-promoted.md.
-using OpenBugOfAStandby = ForgetfulStandby;
-INSTANTIATE_TEST_SUITE_P(Seeds, OpenBugOfAStandby, testing::Values(1));
+TEST_P(ForgetfulStandby, ThatAnsweredAProbeBeforeItAskedIsPromotedOnlyByForce) {
+  HearOnlyProbes();
+  ASSERT_LT(scenario_.Watermark(), confirmed_);
+  LoseSourceAndRestart();
+  const std::string missing = fmt::format("had confirmed position {}", confirmed_);
+  EXPECT_NE(Refusal().find(missing), std::string::npos);
+  EXPECT_NE(scenario_.Status(dr_).may_lack.value_or("").find(missing), std::string::npos);
+}
 
-TEST_P(OpenBugOfAStandby, ASourceThatLowersItsWatermarkFirstNeverTellsOfTheLoss) {
+TEST_P(ForgetfulStandby, LetsItsSourceForgetNothingThatEtcdLacks) {
   CutLink();
   ASSERT_EQ(IsReadShortAfter(20s), true);
-  scenario_.intercept = [](const Scenario::Message& message) {
-    const bool probes = message.method == Locate::kMethod || message.method == Probe::kMethod;
-    return Scenario::Fate{.lost = CrossesLink(message) && !probes};
-  };
-  scenario_.RunFor(20s);
-  scenario_.intercept = OnlyQuestionsCross;
-  ASSERT_EQ(IsReadShortAfter(10s), std::nullopt);
+  dr_.etcd().down = true;
+  HearOnlyProbes();
+  EXPECT_EQ(scenario_.Watermark(), std::nullopt);
+  // What the owner had yet to store goes with it.
+  dr_.Boot(scenario_.Owner(dr_));
+  dr_.etcd().down = false;
+  scenario_.RunFor(30s);
   LoseSourceAndRestart();
-  const bool is_refused = !Refusal().empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
+  EXPECT_NE(Refusal(), "");
+}
+
+TEST_P(ForgetfulStandby, ThatWasToldWhatItLacksIsNotReadShortOnceItsSourceIsGone) {
+  HearSourceBelowFullWidth();
+  CutLink();
+  EXPECT_EQ(IsReadShortAfter(1min), std::nullopt);
+  LoseSourceAndRestart();
+  EXPECT_EQ(IsReadShortAfter(1min), std::nullopt);
+  ASSERT_EQ(Refusal(/*force=*/true), "");
+  EXPECT_TRUE(Read().ok());
 }
 
 TEST(LostTail, AStandbyIsPromotedThoughItNeverHeardItsSourceAfterARestart) {

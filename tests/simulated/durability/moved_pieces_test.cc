@@ -109,8 +109,8 @@ TEST_P(TornLargeRecord, OfAnEarlierReleaseIsReadWithAnyFourNodesOff) {
   ASSERT_LT(scenario.Status(dr).last, confirmed);
   CutPower(AllOf(scenario.primary()));
 
-  const Piece newest =
-      std::ranges::max(scenario.Pieces(), {}, &StoredPieces::value_type::second).first;
+  const auto order = [](const auto& one) { return std::pair(one.second, one.first.chunk.last); };
+  const Piece newest = std::ranges::max(scenario.Pieces(), {}, order).first;
   ASSERT_EQ(newest.chunk.last, confirmed);
   const std::vector<Node*> nodes = AllOf(dr);
   const std::span missed = std::span(nodes).subspan(GetParam());

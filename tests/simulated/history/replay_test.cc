@@ -335,8 +335,13 @@ TEST(Replays, TearNoSlotOfAnOldExportWheneverAClientWrites) {
     LoseManyOfAnOldExport(after);
     const auto command = after.RunTo(step);
     ended += command->ended();
-    const Bytes bob = after.Get("bob");
-    after.Set("bob", "new");
+    // In one transaction, since the replay's call may be on its way.
+    Bytes bob;
+    after.Do(after.primary(), true, [&](Transaction& data) {
+      const Transaction::Key found = data.Get("{b}bob");
+      bob = found.type == KeyType::kNone ? "nil" : found.value;
+      data.SetString("{b}bob", "new", 0);
+    });
     command->Resume();
     after.Await("its end", [&] { return command->ended(); });
     ASSERT_EQ(after.Get("alice") + " " + bob, bob == "nil" ? "nil nil" : "71 131");

@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "mirror/loss/recollection.h"
+#include "testkit/simulator/lost_etcd_fixture.h"
 #include "testkit/simulator/lost_extents.h"
 #include "testkit/simulator/operator.h"
 #include "testkit/simulator/scenario.h"
@@ -14,20 +15,6 @@ namespace harbor::simulate {
 namespace {
 
 constexpr LogId kLog = Scenario::kLog;
-
-// Yields a function that stops the site, and puts its nodes' disks back as they are now.
-std::function<void()> SnapshotOfDisks(Site& site) {
-  std::map<Node*, sim::Drive::Image> images;
-  for (Node& node : site.nodes()) {
-    images[&node] = node.machine.drive().SyncedImage();
-  }
-  return [images] {
-    for (const auto& [node, image] : images) {
-      node->machine.LosePower();
-      node->machine.drive().Restore(image);
-    }
-  };
-}
 
 Plan OneWayPair() {
   Plan plan = MakePlan();
@@ -81,6 +68,16 @@ class LaterPeer : public testing::Test {
 TEST_F(LaterPeer, StopsAPrimaryThatWasPutBack) {
   PutBack();
   EXPECT_TRUE(StopsThePrimary());
+}
+
+// Its word could be a lie. See journal/bugs/a-receiver-stops-a-log.md.
+using OpenBugOfALaterPeer = LaterPeer;
+
+TEST_F(OpenBugOfALaterPeer, OneThatOnlyReceivesStopsNoPrimaryThatWasPutBack) {
+  scenario_.world().fabric().receivers = {{"primary", "dr"}};
+  PutBack();
+  const bool is_stopped = StopsThePrimary();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stopped), "is_stopped");
 }
 
 TEST_F(LaterPeer, StopsNoPrimaryThatHasRemovedIt) {

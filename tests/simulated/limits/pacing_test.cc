@@ -34,8 +34,9 @@ TEST(Pacing, OverlappingWritesShareACommit) {
   EXPECT_LE(appends, 3 * 12);
 }
 
-TEST(Pacing, QuietLogShipsOnceAnIntervalOnTheClocksTick) {
+TEST(Pacing, UnderARateLimitAQuietLogShipsOnceAnIntervalOnTheClocksTick) {
   Plan plan = MakePlan();
+  plan.ship_bytes_per_second = kGiB;
   plan.options.mirror.batch_interval = 300ms;
   plan.large_value_bytes = 1000;
   Scenario scenario(plan);

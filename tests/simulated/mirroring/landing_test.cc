@@ -546,8 +546,11 @@ TEST(Landing, AStuckLogDoesNotKeepItsStreamFromBeingTrimmed) {
   Scenario scenario(plan);
   AwaitLanding(scenario);
   scenario.intercept = [](const Message& message) {
-    return Fate{.lost = IsRequest(message, Remind::kMethod) &&
-                        Unpack<Remind>(message.request).log == kLog};
+    // A quiet log is probed after 5 s, which would make it collect too.
+    const bool probes =
+        IsRequest(message, Probe::kMethod) && Unpack<Probe>(message.request).route.log == kLog;
+    return Fate{.lost = probes || (IsRequest(message, Remind::kMethod) &&
+                                   Unpack<Remind>(message.request).log == kLog)};
   };
   const Position last = scenario.Write(3);
   const auto stream = [&] {

@@ -24,11 +24,18 @@ Plan PairOf(size_t primaries, size_t standbys, uint32_t logs) {
   return plan;
 }
 
+// For ten seconds, a link that has become longer seems to have no room.
+void ShipInRounds(Scenario& scenario) {
+  scenario.world().fabric().between_sites.latency += 15ms;
+  scenario.RunFor(1s);
+}
+
 TEST(ShippingByNode, TakesOneMessageATickForAllLogs) {
   Scenario scenario(PairOf(4, 9, 40));
   AwaitMirrored(scenario, scenario.primary());
   scenario.clients().Start(5ms);
   scenario.RunFor(2s);
+  ShipInRounds(scenario);
   scenario.clients().Start(300us);
   size_t messages = 0;
   size_t batches = 0;
@@ -53,14 +60,17 @@ TEST(ShippingByNode, TakesOneMessageATickForAllLogs) {
   scenario.Finish();
 }
 
-// The senders' messages come 0 to 2 ms late, and each sender's lateness changes every time.
-TEST(ShippingByNode, TakesOneCommitARoundForAllNodes) {
+// The standby's stripes in 60 rounds. The senders' messages come 0 to 2 ms late, and each sender's
+// lateness changes every time.
+constexpr int kRounds = 60;
+size_t CountStripesOfLanders(bool in_rounds) {
   Plan plan = PairOf(4, 9, 4);
   plan.sites[1].code = {3, 1};  // Its streams need no trailers.
   Scenario scenario(plan);
   AwaitMirrored(scenario, scenario.primary());
   scenario.clients().Start(1ms);
   scenario.RunFor(2s);
+  if (in_rounds) ShipInRounds(scenario);
   uint64_t messages = 0;
   std::set<std::pair<CopyId, uint64_t>> stripes;
   scenario.intercept = [&](const Message& message) {
@@ -74,11 +84,20 @@ TEST(ShippingByNode, TakesOneCommitARoundForAllNodes) {
     }
     return Fate{};
   };
-  constexpr int kRounds = 60;
   scenario.RunFor(kRounds * MirrorOptions().batch_interval);
-  EXPECT_GT(messages, 3 * kRounds);
-  EXPECT_LT(stripes.size(), kRounds * 5 / 4);
+  EXPECT_GT(messages, (in_rounds ? 3 : 8) * kRounds);
+  const size_t count = stripes.size();
   scenario.Finish();
+  return count;
+}
+
+TEST(ShippingByNode, TakesOneCommitARoundForAllNodes) {
+  EXPECT_LT(CountStripesOfLanders(/*in_rounds=*/true), kRounds * 5 / 4);
+}
+
+TEST(ShippingByNode, ALanderKeepsItsPaceHoweverOftenTheSourceCommits) {
+  EXPECT_LT(CountStripesOfLanders(/*in_rounds=*/false),
+            kRounds * MirrorOptions().batch_interval / 5ms * 5 / 4);
 }
 
 TEST(ShippingByNode, FollowsCommitsThatOutlastARound) {
@@ -114,6 +133,9 @@ TEST(ShippingByNode, ABatchThatIsRefusedInABundleDoesNotCount) {
   Scenario scenario(PairOf(4, 6, 16));
   AwaitMirrored(scenario, scenario.primary());
   scenario.clients().Start(500us);
+  // Otherwise logs that commit to their own stripes seldom share a message.
+  scenario.RunFor(1s);
+  ShipInRounds(scenario);
   size_t partly_refused = 0;
   scenario.intercept = [&](const Message& message) {
     if (message.method == Land::kMethod && message.reply != nullptr && message.reply->ok()) {

@@ -1,6 +1,8 @@
 // etcd and a log's first holders go back to before its true holders were added, and those are off.
 // All that knows of the lost time is a node that has no directory of the log.
 
+#include <gtest/gtest-spi.h>
+
 #include "cluster/members/site/etcd_memory.h"
 #include "testkit/simulator/lost_etcd_fixture.h"
 
@@ -89,6 +91,35 @@ class Bystander : public LostEtcdTest {
 TEST_F(Bystander, ThatRanThroughoutKeepsTheLogClosed) {
   GoBack();
   ExpectNoAnswerUntilRecover();
+}
+
+// See journal/bugs/a-past-with-no-trace-in-reach-is-served.md.
+using OpenBugOfABystander = LostEtcdTest;
+
+TEST_F(OpenBugOfABystander, ItIsNotHeededAfterAForcedRecover) {
+  Start(QuietSite({1, 2}, 3));
+  const Position kept = scenario_->Write(3);
+  scenario_->RunFor(30s);
+  const auto restore_disks = SnapshotOfDisks(*site_);
+  Node& bystander = site_->AddNode();
+  scenario_->Await("it to join", [&] { return site_->view().Find(bystander.id()) != nullptr; });
+  site_->SetDuty(bystander, Duty::kDraining);
+  const auto restore_etcd = site_->etcd().Backup();
+  const Epoch next_epoch{Raw(site_->view().OwnerOf(kLog).epoch) + 1};
+  site_->Boot(scenario_->Owner(*site_));
+  const Position last = scenario_->Write(3);
+  scenario_->RunFor(30s);
+  restore_disks();
+  restore_etcd();
+  site_->ledger(kLog).AllowGoingBack();
+  site_->ledger(kLog).Fork(next_epoch, kept);
+  site_->BootStopped();
+  ExpectClosed(kOld);
+  std::ignore = TryToRecover(/*force=*/true);
+  scenario_->RunFor(30s);
+  auto read = scenario_->TryOnce(*site_, Scenario::Request::kReadAll);
+  const bool is_short = read.ok() && *read < last;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_short), "is_short");
 }
 
 TEST_F(Bystander, ThatCannotReachEtcdKeepsTheLogClosed) {

@@ -38,11 +38,21 @@ class TwoStandbys : public testing::Test {
   }
 
   // Why the site would be refused if the primary were lost now, or nothing.
-  std::string Objection(Site& site) {
+  std::string DryRun(Site& site) {
     fabric.Cut("primary", "dr");
     fabric.Cut("primary", "far");
     Console console(site);
     return scenario.Attempt(Promote(console, {.dry_run = true}))->may_lack;
+  }
+
+  // The same, and `status` must come to agree.
+  std::string Objection(Site& site) {
+    const std::string objection = DryRun(site);
+    if (site.view().settings.TakesEntries()) {
+      scenario.RunFor(10s);
+      EXPECT_EQ(scenario.Status(site).may_lack.has_value(), !objection.empty()) << objection;
+    }
+    return objection;
   }
 
   Scenario scenario;
@@ -107,7 +117,7 @@ TEST_F(TwoStandbys, AResumedPeerNeedsForceUntilItHasCaughtUpAndNotWhenItLagsLate
 TEST_F(TwoStandbys, AskingSitesThatAreGoneAddsNoWait) {
   fabric.Cut("dr", "far");
   const Instant began = Now();
-  EXPECT_EQ(Objection(far), "");
+  EXPECT_EQ(DryRun(far), "");
   EXPECT_LT(Now() - began, 2 * SwapWord::kPatience);
 }
 
@@ -204,7 +214,8 @@ TEST_F(TwoStandbysInAnUpgrade, OneThatHasHeardNoWordNeedsForce) {
   for (LogDescription& log : logs) {
     log.catch_up.reset();  // The simulated release has stored a goal, unlike the real one.
   }
-  EXPECT_EQ(WhyMayLackConfirmed(console.settings(), console.settings().awaited, logs),
+  const std::vector<LogId> ids(logs.size());
+  EXPECT_EQ(WhyMayLackConfirmed(console.settings(), console.settings().awaited, ids, logs, {}),
             "no primary has been heard to wait for it");
 }
 

@@ -10,6 +10,14 @@ class Story {
  public:
   Story(Topology topology, uint64_t seed) : at_(topology, seed) {}
 
+  // The same, while the heir may promote itself. Yields how often it did.
+  size_t TellWithFailover() {
+    at_.Must(at_.witness.SetFailover(at_.primary, FailoverPolicy::Mode::kAutomatic, 20s));
+    at_.witness.AwaitFence(at_.primary);
+    Tell();
+    return at_.witness.failovers();
+  }
+
   // Yields how many promotions were fenced.
   size_t Tell() {
     sim::LinkConditions& link = at_.fabric().between_sites;
@@ -119,20 +127,28 @@ class Story {
   Command* held_ = nullptr;
 };
 
-TEST(WitnessStories, NoOldPrimaryAcceptsACommandAfterAFencedPromotion) {
+void TellStories(size_t (Story::*tell)(), const char* counted) {
   size_t stories = 0;
   size_t fenced = 0;
   for (const uint64_t seed : SeedRange("WITNESS_SEEDS", 40)) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     ++stories;
     try {
-      fenced += Story(seed % 3 == 0 ? Topology::kFanOut : Topology::kPair, seed).Tell();
+      fenced += (Story(seed % 3 == 0 ? Topology::kFanOut : Topology::kPair, seed).*tell)();
     } catch (const Violation& violation) {
       ADD_FAILURE() << violation.what();
     }
   }
-  fmt::print("{} fenced promotions in {} stories\n", fenced, stories);
+  fmt::print("{} {} in {} stories\n", fenced, counted, stories);
   EXPECT_GE(fenced, stories / 8);
+}
+
+TEST(WitnessStories, NoOldPrimaryAcceptsACommandAfterAFencedPromotion) {
+  TellStories(&Story::Tell, "fenced promotions");
+}
+
+TEST(WitnessStories, FailoversAreFencedAndLoseNoMoreThanAllowed) {
+  TellStories(&Story::TellWithFailover, "failovers");
 }
 
 }  // namespace

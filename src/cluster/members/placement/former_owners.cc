@@ -15,12 +15,16 @@ std::map<NodeId, MetaStore::Revision> LeftWithinTheHour(const View& view, LogId 
   return left_at;
 }
 
-// A slot map names addresses, and a node may have that of an evicted one that it replaced.
-bool ClientsTakeFor(const View& view, NodeId node, NodeId other) {
+// A slot map names addresses, and a node may have one that another has, or has just given up.
+bool ClientsTakeFor(const View& view, NodeId node, NodeId other, MetaStore::Revision hour_old) {
   if (node == other) return true;
   const Member* one = view.Find(node);
   const Member* another = view.Find(other);
-  return one != nullptr && another != nullptr && one->client_address == another->client_address;
+  if (one == nullptr || another == nullptr) return false;
+  if (one->client_address == another->client_address) return true;
+  if (!another->former_client_addresses) return false;
+  const auto former = another->former_client_addresses->find(one->client_address);
+  return former != another->former_client_addresses->end() && former->second > hour_old;
 }
 
 }  // namespace
@@ -42,12 +46,22 @@ Owner NextOwner(const View& view, LogId log, NodeId node, Epoch epoch,
   return next;
 }
 
+void NoteFormerAddresses(const View& view, Member& record, MetaStore::Revision hour_old) {
+  const Member* known = view.Find(record.id());
+  if (known == nullptr || view.settings.level < FormatLevel::kContinuity) return;
+  auto left_at = known->former_client_addresses.value_or(std::map<Address, int64_t>{});
+  std::erase_if(left_at, [hour_old](const auto& one) { return one.second <= hour_old; });
+  left_at[known->client_address] = view.LastRevision() + 1;
+  left_at.erase(record.client_address);
+  if (!left_at.empty()) record.former_client_addresses = std::move(left_at);
+}
+
 Truth WasShownFor(const View& view, LogId log, NodeId node, MetaStore::Revision hour_old) {
   const NodeId owner = view.OwnerOf(log).node;
-  if (ClientsTakeFor(view, node, owner) || owner == kAnyNode) return Truth::kYes;
+  if (ClientsTakeFor(view, node, owner, hour_old) || owner == kAnyNode) return Truth::kYes;
   const auto left_at = LeftWithinTheHour(view, log, hour_old);
   for (const auto& [former, revision] : left_at) {
-    if (ClientsTakeFor(view, node, former)) return Truth::kYes;
+    if (ClientsTakeFor(view, node, former, hour_old)) return Truth::kYes;
   }
   return left_at.contains(kAnyNode) ? Truth::kUnknown : Truth::kNo;
 }

@@ -67,6 +67,28 @@ TEST_F(FormerOwnersTest, AfterRecoverAllAreUnknownUntilAnHourAfterTheClaim) {
   EXPECT_EQ(Shown(2), "ynnn");
 }
 
+TEST_F(FormerOwnersTest, ANodeCountsForTheAddressesThatItHasHadWithinTheHour) {
+  const auto join = [this](const std::string& name, const Address& address,
+                           MetaStore::Revision hour_old = 0) {
+    Member record{.name = name, .client_address = address};
+    NoteFormerAddresses(view, record, hour_old);
+    view.Merge({MemberKey(name), PackMeta(record), ++revision});
+    return record;
+  };
+  const NodeId owner = join("owner", "a:1").id();
+  MoveTo(Raw(owner));
+  EXPECT_FALSE(join("owner", "a:1").former_client_addresses);
+  join("owner", "b:1");
+  const MetaStore::Revision moved = revision;
+  join("owner", "c:1");
+  const NodeId other = join("other", "a:1").id();
+  EXPECT_EQ(WasShownFor(view, kLog, other, moved - 1), Truth::kYes);
+  EXPECT_EQ(WasShownFor(view, kLog, other, moved), Truth::kNo);
+  EXPECT_EQ(join("owner", "c:1", moved).former_client_addresses->size(), 1);
+  view.settings.level = FormatLevel::kSafeguards;
+  EXPECT_FALSE(join("owner", "d:1").former_client_addresses);
+}
+
 TEST(RevisionAges, NoneIsOldBeforeItsHourIsOver) {
   sim::World world;
   RevisionAges ages;

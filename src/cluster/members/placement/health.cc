@@ -6,10 +6,6 @@
 namespace harbor {
 namespace {
 
-std::string_view HostOf(const Member& node) {
-  return std::string_view(node.address).substr(0, node.address.rfind(':'));
-}
-
 std::vector<NodeId> SuspectsAmong(std::vector<NodeId> nodes, const View& view) {
   std::set<std::string_view> troubled;
   for (const auto& [id, member] : view.members) {
@@ -25,6 +21,10 @@ std::vector<NodeId> SuspectsAmong(std::vector<NodeId> nodes, const View& view) {
 }
 
 }  // namespace
+
+std::string_view HostOf(const Member& node) {
+  return std::string_view(node.address).substr(0, node.address.rfind(':'));
+}
 
 std::string_view NameOf(Symptom symptom) {
   return symptom == Symptom::kCpu ? "cpu" : symptom == Symptom::kNetwork ? "network" : "disk";

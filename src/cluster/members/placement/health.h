@@ -8,6 +8,7 @@
 
 namespace harbor {
 
+std::string_view HostOf(const Member& node);
 std::string_view NameOf(Symptom symptom);
 
 // More than this are no fault of their own, and moving their work would overload the others.

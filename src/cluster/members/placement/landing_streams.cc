@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cluster/members/placement/health.h"
+#include "cluster/members/records/load_map.h"
 #include "core/base/checksum.h"
 
 namespace harbor {
@@ -14,6 +15,8 @@ namespace {
 constexpr uint32_t kSendersPerStream = 16;
 // A standby's node does about half the work for a write, so it has as many more senders.
 constexpr uint32_t kSourcesPerNode = 2;
+// A move by one step might be undone by the next reading.
+constexpr int kNoiseWorthAMove = 2;
 
 LogId StreamAt(uint32_t place) { return LogId{kFirstLandingStream + place}; }
 
@@ -21,12 +24,15 @@ LogId StreamAt(uint32_t place) { return LogId{kFirstLandingStream + place}; }
 uint32_t PossibleCount(uint32_t logs) { return std::min(logs + 2, kMostStreams); }
 
 // How many streams are some quiet node's first choice.
-uint32_t FirstChoiceCount(const View& view) {
+uint32_t FirstChoiceCount(const View& view, bool is_standby) {
   const auto nodes = static_cast<uint32_t>(std::ranges::count_if(
       view.members, [](const auto& one) { return one.second.duty != Duty::kEvicted; }));
-  const uint32_t senders =
-      std::min(view.settings.logs, nodes * (view.settings.TakesEntries() ? kSourcesPerNode : 1));
+  const uint32_t senders = std::min(view.log_count(), nodes * (is_standby ? kSourcesPerNode : 1));
   return std::max<uint32_t>(1, (senders + kSendersPerStream - 1) / kSendersPerStream);
+}
+
+uint32_t FirstChoiceCount(const View& view) {
+  return FirstChoiceCount(view, view.settings.TakesEntries());
 }
 
 uint32_t SharedCount(const View& view) { return std::max<uint32_t>(2, FirstChoiceCount(view)); }
@@ -59,15 +65,24 @@ bool ShareMachine(const View& view, LogId stream, LogId other) {
          (one != nullptr && two != nullptr && MachineOf(*one) == MachineOf(*two));
 }
 
-// Counts streams by failure domain, machine and node.
+// Counts streams by failure domain, machine, set of cores and node.
 class Crowding {
  public:
-  using Counts = std::tuple<int&, int&, int&>;
+  using Counts = std::tuple<int&, int&, int&, int&>;
 
-  Crowding(const View& view, const FitOwners& fit) : view_(view), fit_(fit) {}
+  Crowding(const View& view, const FitOwners& fit)
+      : view_(view), fit_(fit), map_(LoadMapOf(view)) {}
 
   Counts Around(const Member& node) {
-    return {in_domain_[node.domain], on_machine_[MachineOf(node)], on_node_[node.id()]};
+    const auto cores = map_.nodes.find(node.id());
+    return {in_domain_[node.domain], on_machine_[MachineOf(node)],
+            on_cores_[cores != map_.nodes.end() ? cores->second.machine : Raw(node.id())],
+            on_node_[node.id()]};
+  }
+  // Every write of its senders waits for a lander's several wake-ups.
+  int NoiseOf(const Member& node) const {
+    const auto cores = map_.nodes.find(node.id());
+    return cores != map_.nodes.end() ? cores->second.noise : 0;
   }
   void Add(const Member& node, int streams) {
     std::apply([streams](auto&... count) { ((count += streams), ...); }, Around(node));
@@ -78,7 +93,7 @@ class Crowding {
       // Logs go to the lowest ids first, so streams go to the highest.
       for (const NodeId node : fit_.nodes() | std::views::reverse) {
         const Member* member = view_.Find(node);
-        candidates_.push_back({member, {fit_.IsSuspect(node), Around(*member)}});
+        candidates_.push_back({member, {fit_.IsSuspect(node), Around(*member), NoiseOf(*member)}});
       }
     }
     return *std::ranges::min_element(candidates_, {}, &Candidate::rank)->member;
@@ -87,13 +102,15 @@ class Crowding {
  private:
   struct Candidate {
     const Member* member;
-    std::pair<bool, Counts> rank;
+    std::tuple<bool, Counts, int> rank;
   };
 
   const View& view_;
   const FitOwners& fit_;
+  const LoadMap map_;
   std::map<std::string_view, int> in_domain_;
   std::map<std::string_view, int> on_machine_;
+  std::map<uint64_t, int> on_cores_;
   std::map<NodeId, int> on_node_;
   std::vector<Candidate> candidates_;
 };
@@ -134,7 +151,7 @@ std::vector<Move> PlanForBusyNodes(const View& view, const FitOwners& fit) {
   if (lacking.empty()) return {};
   const uint32_t shared = SharedCount(view);
   std::vector<Move> moves;
-  for (uint32_t place = 0; place < PossibleCount(view.settings.logs); ++place) {
+  for (uint32_t place = 0; place < PossibleCount(view.log_count()); ++place) {
     const NodeId owner = view.OwnerOf(StreamAt(place)).node;
     if (lacking.erase(owner) == 0 && place >= shared) moves.push_back({StreamAt(place), owner});
   }
@@ -165,27 +182,35 @@ std::vector<LogId> LogsAndPossibleStreams(uint32_t logs) {
 
 std::vector<LogId> ExistingStreams(const View& view) {
   std::vector<LogId> streams;
-  for (uint32_t place = 0; place < PossibleCount(view.settings.logs); ++place) {
+  for (uint32_t place = 0; place < PossibleCount(view.log_count()); ++place) {
     if (Exists(view, StreamAt(place))) streams.push_back(StreamAt(place));
   }
   return streams;
 }
 
 std::vector<LogId> LogsAndStreams(const View& view) {
-  std::vector<LogId> all = Logs(view.settings.logs);
+  std::vector<LogId> all = Logs(view.log_count());
   std::ranges::copy(ExistingStreams(view), std::back_inserter(all));
   return all;
 }
 
 std::vector<LogId> AllLogs(const View& view) {
   std::vector<LogId> all = LogsAndStreams(view);
-  std::ranges::copy(view.settings.branches.Logs(view.settings.logs), std::back_inserter(all));
+  std::ranges::copy(view.settings.branches.Logs(view.log_count()), std::back_inserter(all));
   return all;
 }
 
 bool OwnsAnyLog(const View& view, NodeId node) {
   return std::ranges::any_of(AllLogs(view),
                              [&](LogId log) { return view.OwnerOf(log).node == node; });
+}
+
+std::vector<LogId> FirstChoicesAsPrimary(const View& view) {
+  std::vector<LogId> streams;
+  for (uint32_t place = FirstChoiceCount(view, /*is_standby=*/false); place-- > 0;) {
+    streams.push_back(StreamAt(place));
+  }
+  return streams;
 }
 
 std::vector<LogId> SharedStreamsFor(const View& view, NodeId sender) {
@@ -209,7 +234,7 @@ std::vector<LogId> StreamsOfNode(const View& view, NodeId node) {
 std::vector<Move> PlanStreamMoves(const View& view, bool create) {
   const uint32_t needed = create ? SharedCount(view) : 0;
   std::vector<LogId> streams;
-  for (uint32_t place = 0; place < PossibleCount(view.settings.logs); ++place) {
+  for (uint32_t place = 0; place < PossibleCount(view.log_count()); ++place) {
     if (place < needed || Exists(view, StreamAt(place))) streams.push_back(StreamAt(place));
   }
   const FitOwners fit(view);
@@ -234,6 +259,17 @@ std::vector<Move> PlanStreamSpread(const View& view) {
     crowding.Add(owner, -1);
     if (crowding.Around(heir) < crowding.Around(owner)) {
       return {{StreamAt(place), owner.id(), heir.id()}};
+    }
+    crowding.Add(owner, 1);
+  }
+  for (uint32_t place = 0; place < owners.size(); ++place) {
+    const Member& owner = *owners[place];
+    if (crowding.NoiseOf(owner) < kNoiseWorthAMove) continue;
+    crowding.Add(owner, -1);
+    const Member& calm = crowding.Emptiest();
+    if (crowding.NoiseOf(calm) + kNoiseWorthAMove <= crowding.NoiseOf(owner) &&
+        crowding.Around(calm) <= crowding.Around(owner)) {
+      return {{StreamAt(place), owner.id(), calm.id()}};
     }
     crowding.Add(owner, 1);
   }

@@ -29,6 +29,8 @@ std::vector<LogId> AllLogs(const View& view);
 // Of those.
 bool OwnsAnyLog(const View& view, NodeId node);
 
+// The shared streams that do the work once this site is the primary.
+std::vector<LogId> FirstChoicesAsPrimary(const View& view);
 // The two shared streams for the batches of one node, of this site or another: first choice, then
 // second. They may not exist yet. When nodes fail or streams move, only a second changes, so as to
 // be on another machine than the first.
@@ -41,7 +43,7 @@ std::vector<LogId> StreamsOfNode(const View& view, NodeId node);
 // `create`, the missing shared streams are planned too, and one for each busy node that has none.
 std::vector<Move> PlanStreamMoves(const View& view, bool create);
 // Shared streams gather on the nodes that stop last or start first. This yields one move that
-// parts them, if there is one.
+// parts them, or else one that takes a stream from a noisy machine to a calm one, if there is any.
 std::vector<Move> PlanStreamSpread(const View& view);
 
 }  // namespace harbor

@@ -3,6 +3,9 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <set>
+
+#include "cluster/members/records/load_map.h"
 
 namespace harbor {
 namespace {
@@ -42,6 +45,32 @@ class LandingStreams : public testing::Test {
   View view_;
   MetaStore::Revision revision_ = 0;
 };
+
+TEST_F(LandingStreams, LeaveNoisyMachinesForCalmOnesAndStayApart) {
+  Start(400, 400);
+  LoadMap map;
+  const auto publish = [&](auto noise_of_machine) {
+    for (size_t node = 0; node < 400; ++node) {
+      map.nodes[Node(node)] = {.machine = node % 100, .millicores = 4000};
+      map.nodes[Node(node)].noise = noise_of_machine(node % 100);
+    }
+    view_.Merge({std::string(kLoadMapKey), PackMeta(map), ++revision_});
+    return CarryOut();
+  };
+  publish([](size_t) { return 0; });
+  const size_t moves = publish([](size_t machine) { return machine % 4; });
+  EXPECT_GT(moves, 5);
+  EXPECT_LT(moves, 20);
+  std::set<uint64_t> machines;
+  for (const LogId stream : ExistingStreams(view_)) {
+    const NodeCores& lander = map.nodes.at(view_.OwnerOf(stream).node);
+    EXPECT_LE(lander.noise, 1);
+    EXPECT_TRUE(machines.insert(lander.machine).second);
+  }
+  // Not for one step, nor where all are noisy.
+  EXPECT_EQ(publish([](size_t machine) { return machine % 4 == 0 ? 1 : 2; }), 0);
+  EXPECT_EQ(publish([](size_t) { return 3; }), 0);
+}
 
 TEST_F(LandingStreams, FollowNodesAndNotLogs) {
   for (const uint32_t logs : {400, 4096}) {

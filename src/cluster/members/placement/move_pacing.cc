@@ -13,7 +13,7 @@ constexpr size_t kMostTurns = 16;
 std::vector<Move> MovesToBegin(const View& view, std::vector<Move> plan) {
   if (plan.empty()) return plan;
   const FitOwners fit(view);
-  const size_t at_once = kLeastAtOnce + view.settings.logs / fit.nodes().size() / kMostTurns;
+  const size_t at_once = kLeastAtOnce + view.log_count() / fit.nodes().size() / kMostTurns;
   std::map<NodeId, size_t> begun;
   std::vector<Move> moves;
   for (const Move& move : plan) {

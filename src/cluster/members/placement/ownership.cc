@@ -86,7 +86,7 @@ void Claim::CheckOwner(const MetaStore::Record& owner) const {
 Task<> Claim::MovePointer(Bytes pointer, JointCommits* joint) {
   // An empty pointer stands for a log that was never written.
   HARBOR_CHECK(!pointer.empty() && owner_revision_ != 0);
-  Backoff backoff = BackoffAmong(cluster_->settings().logs, 100ms);
+  Backoff backoff = BackoffAmong(cluster_->view().log_count(), 100ms);
   const std::string claimant = ClaimantKey(log_, cluster_->self());
   while (pointer_.value != pointer) {
     // Expecting the old pointer keeps a delayed earlier try from moving it back.

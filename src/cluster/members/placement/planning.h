@@ -14,12 +14,17 @@ struct Move {
   NodeId to{};
 };
 
-// Gives ownerless logs to the least loaded nodes, empties nodes that may not keep theirs, and then,
-// if `balance`, evens out the rest. Every node gets the same plan from the same view, and the rest
-// of a plan stays the same as its moves happen.
+// Gives ownerless logs to the least strained nodes, empties nodes that may not keep theirs, and
+// then, if `balance`, evens out the rest. Every node gets the same plan from the same view, and the
+// rest of a plan stays the same as its moves happen.
 std::vector<Move> PlanMoves(const View& view, bool balance);
-// The same for each branch by itself, so that none moves a log of the mirror.
+// The same for each branch by itself, by count, so that none moves a log of the mirror.
 std::vector<Move> PlanBranchMoves(const View& view, bool balance);
+
+// The first step of a plan, for the logs from `first` on: has `strains` keep those that may stay,
+// and yields the moves of the rest.
+class Strains;
+std::vector<Move> PlaceLogs(LogId first, const View& view, const FitOwners& fit, Strains& strains);
 
 // The fit nodes that stand in, in this order, if a move's heir cannot claim the log.
 class StandIns {

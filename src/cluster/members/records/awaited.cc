@@ -36,6 +36,7 @@ AwaitedPeers WordOf(const Settings& before, const Settings& after) {
   const Reign reign{after.founder(), after.era, after.followed.stamp};
   AwaitedPeers word{after.name, {reign, after.generation, before.version + 1}};
   word.witness = after.witness;
+  if (after.broken_pact) word.broken_pact = after.broken_pact->pact.number;
   for (const Peer& peer : after.peers) {
     word.peers.push_back({peer.name, peer.id, peer.addresses});
     if (Awaits(after, peer.name)) {

@@ -51,9 +51,10 @@ struct AwaitedPeers {
   std::vector<Entry> peers;
   std::vector<Address> primary_addresses;  // The node that first sends it fills them in.
   Added<WitnessEntry> witness;  // So that every site that may be promoted knows to ask it.
+  Added<Ruling> broken_pact;    // An heir that stores this has agreed to end it.
 
   const Entry* Find(std::string_view name, ClusterId id) const;
-  HARBOR_FIELDS(primary, ruled, peers, primary_addresses, witness);
+  HARBOR_FIELDS(primary, ruled, peers, primary_addresses, witness, broken_pact);
 };
 
 // Whether replies wait for the peer of this name. Nothing else decides that.

@@ -2,6 +2,8 @@
 
 // A node's record in etcd.
 
+#include <map>
+
 #include "core/base/fullness.h"
 #include "core/base/level.h"
 #include "core/runtime/rpc.h"
@@ -45,6 +47,8 @@ struct Member {
   bool busy = false;
   Headroom headroom = Headroom::kAmple;  // It decides only when history and branches give way.
   FormatLevel ceiling = FormatLevel::kUnknown;  // Of the build with which it last joined.
+  // For each, the first revision of etcd at which it may have had another. See former_owners.h.
+  Added<std::map<Address, int64_t>> former_client_addresses;
 
   NodeId id() const;
   void SetDuty(Duty to) { duty_changes += std::exchange(duty, to) != to ? 1 : 0; }
@@ -61,7 +65,7 @@ struct Member {
   HARBOR_FIELDS(name, domain, address, link_address, client_address, http_address, incarnation, up,
                 since_ms, stopping, fullness, duty, slow, symptom, warming, release, duty_changes,
                 readmitted, left_no_directory, dropped, bars_earlier_releases, machine, busy,
-                headroom, ceiling);
+                headroom, ceiling, former_client_addresses);
 };
 
 NodeId NodeIdOf(std::string_view name);

@@ -9,6 +9,7 @@ std::string LineageKey(const Settings& settings) {
 std::string CompleteKey() { return "harbor/view/complete"; }
 std::string MemberKey(std::string_view name) { return fmt::format("{}{}", kMemberPrefix, name); }
 std::string OwnerKey(LogId log) { return fmt::format("{}{}", kOwnerPrefix, Raw(RecordIdOf(log))); }
+std::string ChildKey(LogId log) { return fmt::format("{}{}", kChildPrefix, Raw(log)); }
 std::string ClockKey() { return "harbor/clock"; }
 std::string PointerKey(LogId log) { return fmt::format("harbor/pointer/{}", Raw(RecordIdOf(log))); }
 

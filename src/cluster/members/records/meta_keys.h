@@ -10,12 +10,14 @@ namespace harbor {
 inline constexpr std::string_view kViewPrefix = "harbor/view/";
 inline constexpr std::string_view kMemberPrefix = "harbor/view/member/";
 inline constexpr std::string_view kOwnerPrefix = "harbor/view/owner/";
+inline constexpr std::string_view kChildPrefix = "harbor/view/child/";
 std::string SettingsKey();
 // Written once, with the first settings of a generation. Revisions start again in an etcd that was
 // replaced, so only this key tells that a revision is of the same contents.
 std::string LineageKey(const Settings& settings);
 std::string MemberKey(std::string_view name);
 std::string OwnerKey(LogId log);
+std::string ChildKey(LogId log);
 std::string CompleteKey();
 // Outside the watched prefix, since only a log's owner reads it.
 std::string PointerKey(LogId log);

@@ -16,4 +16,11 @@ struct Pact {
   HARBOR_FIELDS(number, heir, witness_run, lease_ms);
 };
 
+// One that an operator dropped by force. The others may still take it to be in force.
+struct BrokenPact {
+  Pact pact;
+  WitnessEntry witness;
+  HARBOR_FIELDS(pact, witness);
+};
+
 }  // namespace harbor

@@ -1,11 +1,11 @@
 #include "cluster/members/records/pact_rules.h"
 
+#include <algorithm>
+
 namespace harbor {
 namespace {
 
-Reign OwnReign(const Settings& primary) {
-  return {primary.founder(), primary.era, primary.followed.stamp};
-}
+constexpr size_t kMostKnownReigns = 16;
 
 const Peer* FindHeir(const Settings& primary) {
   return primary.FindPeer(primary.witness->HeirOf(primary.name));
@@ -19,6 +19,10 @@ void Raise(std::optional<Ruling>& mark, const Ruling& pact) {
 
 bool Reaches(const std::optional<Ruling>& mark, const Ruling& pact) {
   return mark && (*mark == pact || mark->IsAfter(pact));
+}
+
+Reign OwnReign(const Settings& primary) {
+  return {primary.founder(), primary.era, primary.followed.stamp};
 }
 
 std::string WhyNoPact(const Settings& primary) {
@@ -40,6 +44,13 @@ Pact NextPact(const Settings& primary, uint64_t witness_run) {
           .lease_ms = kLeaseLength / 1ms};
 }
 
+Pact PresumedPact(const Settings& primary) {
+  const Peer* heir = FindHeir(primary);
+  return {.number = {OwnReign(primary)},
+          .heir = heir != nullptr ? heir->id : ClusterId{},
+          .lease_ms = kLeaseLength / 1ms};
+}
+
 const Pact* PactToObey(const Settings& bound, const Settings& latest) {
   if (!bound.pact) return nullptr;
   // A log may be slow to bind the end, or unable to. A deposed primary's pact has not ended.
@@ -56,10 +67,19 @@ bool BreaksPact(const Settings& before, const Settings& after) {
 }
 
 void ReviewPact(const Settings& before, Settings& after) {
-  if (!Reigns(after)) after.pact.reset();
+  if (!Reigns(after)) {
+    after.pact.reset();
+    after.broken_pact.reset();
+  }
   HARBOR_CHECK(!after.witness || after.level >= FormatLevel::kContinuity);
   if (!BreaksPact(before, after)) return;
   Fail(Fault::kRefused, "{} has just made a pact with its witness; run this again", after.name);
+}
+
+void BreakPact(Settings& primary) {
+  if (primary.pact) primary.broken_pact = BrokenPact{*primary.pact, *primary.witness};
+  primary.pact.reset();
+  primary.witness.reset();
 }
 
 void RequireHeir(const Settings& own, const Pact& pact) {
@@ -75,6 +95,8 @@ void EndAsHeir(Settings& own, const Pact& pact) {
   Raise(own.ended_pact, pact.number);
 }
 
+void NoteBrokenPact(Settings& own, const Ruling& pact) { Raise(own.ended_pact, pact); }
+
 void PactLedger::Renew(const Pact& pact) const {
   if (pact.witness_run != run) Fail(Fault::kRefused, "the witness has restarted");
   if (Reaches(granted, pact.number)) Fail(Fault::kRefused, "the witness has granted a promotion");
@@ -83,6 +105,20 @@ void PactLedger::Renew(const Pact& pact) const {
 void PactLedger::Arm(const Pact& pact) {
   Renew(pact);
   if (!armed || pact.number.IsAfter(armed->number)) armed = pact;
+  NoteKnown(pact.number.reign);
+}
+
+bool PactLedger::Knows(const Reign& reign) const { return std::ranges::count(known, reign) > 0; }
+
+void PactLedger::NoteKnown(const Reign& reign) {
+  if (Knows(reign)) return;
+  if (known.size() == kMostKnownReigns) known.erase(known.begin());
+  known.push_back(reign);
+}
+
+bool PactLedger::CheckStart(const Reign& reign, const std::optional<Ruling>& own) {
+  if (armed && armed->number.reign == reign && armed->number != own) Raise(ended, armed->number);
+  return Knows(reign) && !Reaches(granted, Ruling{reign});
 }
 
 void PactLedger::End(const Pact& pact) {

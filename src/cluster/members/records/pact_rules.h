@@ -15,6 +15,10 @@
 //           keeps its role and its witness, and awaits its heir.
 // 6. Grant. The witness grants the heir a pact that is armed, and that it has not agreed to end.
 // 7. Crown. The heir closes, unless it has agreed to end that pact, and then outwaits every lease.
+//
+// The failover policy is a part of the witness's entry, so by rules 1 and 5 an heir that promotes
+// itself obeys the primary's latest. An operator may break rule 5. The primary then goes on asking
+// for the end, and its word carries that request, so the pact ends once either site is in reach.
 
 #include "cluster/members/records/settings.h"
 
@@ -27,10 +31,14 @@ bool Reaches(const std::optional<Ruling>& mark, const Ruling& pact);
 
 // The primary's side.
 
+Reign OwnReign(const Settings& primary);
 // Why these settings allow no pact, whoever answers, or nothing.
 std::string WhyNoPact(const Settings& primary);
 // The pact that the next version of these settings would hold. They must allow one.
 Pact NextPact(const Settings& primary, uint64_t witness_run);
+// Stands for any that a primary with a witness may have forgotten. Only its heir renews it, and it
+// has none if that is no peer.
+Pact PresumedPact(const Settings& primary);
 // Null if a log that has bound `bound` needs no lease, given the latest that its node knows.
 const Pact* PactToObey(const Settings& bound, const Settings& latest);
 // Whether a change may be made only after the pact has ended.
@@ -39,12 +47,18 @@ bool BreaksPact(const Settings& before, const Settings& after);
 // it.
 void ReviewPact(const Settings& before, Settings& after);
 
-// The heir's side. Both need settings that were read from etcd after the question came.
+// Drops the witness, and any pact, though nobody has agreed to its end.
+void BreakPact(Settings& primary);
+
+// The heir's side. The first two need settings that were read from etcd after the question came.
 
 // Throws kRefused unless it may renew the pact.
 void RequireHeir(const Settings& own, const Pact& pact);
 // Throws likewise, or else records that the pact may never be used.
 void EndAsHeir(Settings& own, const Pact& pact);
+
+// The same for a pact that the primary's word gives as broken, in any role.
+void NoteBrokenPact(Settings& own, const Ruling& pact);
 
 // The witness's side: all that one process knows of one history. The first three throw kRefused.
 struct PactLedger {
@@ -54,13 +68,20 @@ struct PactLedger {
   std::optional<Ruling> granted;
   Reign latest;        // That any site has told of.
   std::string leader;  // Of that reign, if known.
+  // The last few that had no pact left with an earlier process, so that this one knows their
+  // grants.
+  std::vector<Reign> known;
 
   void Renew(const Pact& pact) const;
   void Arm(const Pact& pact);
   void End(const Pact& pact);
   bool Grant(const Pact& pact);  // Yields whether it may.
   void Hear(const Reign& reign, const std::string& its_leader);
-  HARBOR_FIELDS(run, armed, ended, granted, latest, leader);
+  bool Knows(const Reign& reign) const;
+  void NoteKnown(const Reign& reign);
+  // Ends any pact of that reign but `own`. Yields whether no other can have crowned the heir.
+  bool CheckStart(const Reign& reign, const std::optional<Ruling>& own);
+  HARBOR_FIELDS(run, armed, ended, granted, latest, leader, known);
 };
 
 // Why a promotion of this cluster could not fence the primary with the ledger's armed pact, or

@@ -149,6 +149,23 @@ TEST_F(PactRules, AnHeirClosesOnlyUnderAPactThatItHasNotEnded) {
   }
 }
 
+TEST_F(PactRules, AnHeirClosesUnaskedOnlyUnderThePolicyInForce) {
+  using enum FailoverPolicy::Mode;
+  const FailoverPolicy automatic{kAutomatic, 30'000};
+  const FailoverPolicy report{kReport, 30'000};
+  const std::vector<std::tuple<FailoverPolicy, role_events::Close, bool>> cases{
+      {automatic, {.granted_pact = pact.number, .failover = automatic}, true},
+      {automatic, {.may_be_unfenced = true, .failover = automatic}, false},
+      {{kAutomatic, 20'000}, {.granted_pact = pact.number, .failover = automatic}, false},
+      {{kManual, 30'000}, {.granted_pact = pact.number, .failover = automatic}, false},
+      {report, {.granted_pact = pact.number, .failover = report}, false}};
+  for (size_t i = 0; const auto& [in_force, event, may] : cases) {
+    Settings own = heir;
+    own.witness->failover = in_force;
+    EXPECT_EQ(IsRefused([&] { After(own, Take(event)); }), !may) << i++;
+  }
+}
+
 TEST_F(PactRules, AWitnessEitherEndsOrGrants) {
   // Each letter is a request about the first pact, or in capitals the later one.
   const std::vector<std::pair<std::string, std::string>> cases{

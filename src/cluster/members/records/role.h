@@ -53,7 +53,13 @@ struct Rebuilt {
   HARBOR_FIELDS(holder);
 };
 // A standby that a promotion has closed. Its logs are as its source left them.
-struct Promoting : Empty {};
+struct Promoting {
+  enum class By : uint8_t { kOperator, kFailover };
+
+  // Set if it has a grant and keeps every entry. Only then may a node finish it.
+  Added<By> by;
+  HARBOR_FIELDS(by);
+};
 // A consistent promotion has chosen its moment, and has dropped nothing yet.
 struct Cutting {
   WallMs cut_ms = 0;

@@ -111,7 +111,17 @@ void Apply(Settings& settings, const events::Close& event) {
     Fail(Fault::kRefused, "the primary of {} has just changed its pact; run this again",
          settings.name);
   }
-  if (IsIn<Standby>(settings)) Enter(settings, Promoting{});
+  if (event.failover) {
+    const bool is_allowed = event.failover->mode == FailoverPolicy::Mode::kAutomatic &&
+                            settings.witness && settings.witness->failover == *event.failover;
+    Require(is_allowed && event.granted_pact && IsIn<Standby, Promoting>(settings), settings,
+            "promote itself");
+  }
+  Promoting promoting;
+  if (event.granted_pact && !event.keeps_cut) {
+    promoting.by = event.failover ? Promoting::By::kFailover : Promoting::By::kOperator;
+  }
+  if (IsIn<Standby, Promoting>(settings)) Enter(settings, promoting);
   if (!event.keeps_cut) GiveUpCut(settings);
 }
 

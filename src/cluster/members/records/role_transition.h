@@ -57,8 +57,10 @@ struct Close {
   // A cluster that knows of a witness needs one of these. See pact_rules.h.
   std::optional<Ruling> granted_pact;
   bool may_be_unfenced = false;
+  // If no operator asked for it: the policy that it obeys, which must still be in force.
+  std::optional<FailoverPolicy> failover;
 };
-// `promote` has found a healthy primary after all.
+// `promote` has found a healthy primary after all, or a node cannot finish a promotion.
 struct Reopen {};
 struct ChooseCut {
   WallMs cut_ms = 0;

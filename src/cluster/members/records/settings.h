@@ -9,6 +9,7 @@
 #include "cluster/members/records/peer.h"
 #include "cluster/members/records/reign_start.h"
 #include "cluster/members/records/role.h"
+#include "cluster/members/records/user_record.h"
 #include "core/base/level.h"
 #include "core/erasure/stripe.h"
 
@@ -20,7 +21,7 @@ struct Settings {
   ClusterId id{};
   std::string name;
   Code code;
-  uint32_t logs = 0;
+  uint32_t logs = 0;        // Those with which it was created. The view has them all.
   uint32_t generation = 0;  // How often etcd's contents were rebuilt.
   RoleState role;           // It, the era, `followed` and `leader` change only through Transition.
   uint64_t era = 0;         // Grows with each promotion. A later era supersedes an earlier one.
@@ -48,10 +49,12 @@ struct Settings {
   Added<std::vector<Reign>> renounced;
   // A few of each peer's nodes. At other addresses, those are a copy of it.
   Added<std::map<std::string, std::vector<NodeId>>> peer_nodes;
-  // See pact_rules.h for these three.
-  Added<WitnessEntry> witness;  // As an operator set it here, or as the primary's word has it.
-  Added<Pact> pact;             // Only on a primary, whose logs then serve on a lease.
-  Added<Ruling> ended_pact;     // The latest that it has agreed, as the heir, never to use.
+  // See pact_rules.h for these four.
+  Added<WitnessEntry> witness;    // As an operator set it here, or as the primary's word has it.
+  Added<Pact> pact;               // Only on a primary, whose logs then serve on a lease.
+  Added<Ruling> ended_pact;       // The latest that it has agreed, as the heir, never to use.
+  Added<BrokenPact> broken_pact;  // Only on a primary, until either other site has ended it.
+  Added<UserRecords> users;
 
   // Exactly one of these holds. Ask them, and do not compare roles.
   bool TakesWrites() const { return role.Is<roles::Primary>() || role.Is<roles::Branch>(); }
@@ -85,7 +88,7 @@ struct Settings {
         self.peers, cut_ms, self.demotions, self.followed, self.clock_steps_ms, self.primaries,
         self.kept, self.unseen, self.losses, state, self.leader, self.history, self.branches,
         self.level, self.awaited, self.reign_starts, self.renounced, self.peer_nodes, self.witness,
-        self.pact, self.ended_pact);
+        self.pact, self.ended_pact, self.broken_pact, self.users);
   }
 };
 

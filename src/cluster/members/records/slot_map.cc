@@ -4,9 +4,14 @@
 
 namespace harbor {
 
-bool SlotMap::IsWhole(uint32_t logs) const {
-  return owners.size() == logs &&
+bool SlotMap::IsWhole(uint32_t first_logs) const {
+  return logs().first_logs == first_logs && owners.size() == logs().size() &&
          std::ranges::all_of(owners, [this](NodeId owner) { return servers.contains(owner); });
+}
+
+bool SlotMap::operator==(const SlotMap& other) const {
+  return cluster == other.cluster && servers == other.servers && owners == other.owners &&
+         logs() == other.logs();
 }
 
 const Member* ShownOwner(const View& view, NodeId self, LogId log) {
@@ -19,11 +24,11 @@ const Member* ShownOwner(const View& view, NodeId self, LogId log) {
 }
 
 SlotMap SlotMapOf(const View& view, NodeId self) {
-  SlotMap map{view.settings.id};
+  SlotMap map{.cluster = view.settings.id, .split_logs = view.log_map().IfSplit()};
   for (const auto& [id, member] : view.members) {
     if (member.up || id == self) map.servers[id] = {member.client_address, member.up};
   }
-  for (uint32_t log = 0; log < view.settings.logs; ++log) {
+  for (uint32_t log = 0; log < view.log_count(); ++log) {
     const Member* owner = ShownOwner(view, self, LogId{log});
     if (owner == nullptr) return {};
     map.owners.push_back(owner->id());

@@ -19,11 +19,16 @@ struct SlotMap {
   // Members that are down and own nothing are left out, or clients would keep dialling them.
   std::map<NodeId, Server> servers;
   std::vector<NodeId> owners;  // By log. Empty if the cluster has no members.
+  Added<LogMap> split_logs;    // Set once a log has a child.
 
-  bool IsWhole(uint32_t logs) const;
-  const Server& OwnerOf(LogId log) const { return servers.at(owners.at(Raw(log))); }
-  bool operator==(const SlotMap&) const = default;
-  HARBOR_FIELDS(cluster, servers, owners);
+  LogMap logs() const { return split_logs.value_or(LogMap{static_cast<uint32_t>(owners.size())}); }
+  bool IsWhole(uint32_t first_logs) const;
+  // By slot, since another cluster may be at another step of a split.
+  const Server& OwnerOf(uint16_t slot) const {
+    return servers.at(owners.at(Raw(logs().LogOf(slot))));
+  }
+  bool operator==(const SlotMap& other) const;
+  HARBOR_FIELDS(cluster, servers, owners, split_logs);
 };
 
 // Who the map shows for a log. Never null while the cluster has members.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/members/records/load_map.h"
 #include "cluster/members/records/record_check.h"
 #include "cluster/members/upkeep/record_upkeep.h"
 
@@ -67,9 +68,13 @@ bool View::Merge(const MetaStore::Record& record) {
   } else if (record.key.starts_with(kOwnerPrefix)) {
     const auto log = static_cast<LogId>(std::stoul(record.key.substr(kOwnerPrefix.size())));
     SetOwner(log, UnpackMeta<Owner>(record.value));
+  } else if (record.key.starts_with(kChildPrefix)) {
+    const auto log = static_cast<LogId>(std::stoul(record.key.substr(kChildPrefix.size())));
+    splits.Set(log, UnpackMeta<ChildLog>(record.value));
   }
   records_[record.key] = record;
-  if (record.revision > newest_.revision && record.key != CompleteKey()) newest_ = record;
+  const bool may_be_lost = record.key == CompleteKey() || record.key == kLoadMapKey;
+  if (record.revision > newest_.revision && !may_be_lost) newest_ = record;
   return true;
 }
 

@@ -9,6 +9,7 @@
 #include "cluster/members/records/meta_keys.h"
 #include "cluster/members/records/meta_store.h"
 #include "cluster/members/records/settings.h"
+#include "core/base/log_map.h"
 
 namespace harbor {
 
@@ -43,6 +44,7 @@ Bytes PackComplete(WallMs complete_ms, const std::vector<LogSpan>& spans);
 class View {
  public:
   Settings settings;  // Version 0 if the cluster does not exist.
+  Splits splits;      // Apart from the settings, each change of which every log must commit.
   std::map<NodeId, Member> members;
   WallMs complete_ms = 0;  // On a standby: every log is known to hold all entries before this time.
   // While a log keeps entries of two steady times: for each log, those that are of that time's.
@@ -50,6 +52,11 @@ class View {
 
   // Keeps the newer of each record. Returns whether anything changed.
   bool Merge(const MetaStore::Record& record);
+
+  LogMap log_map() const { return {settings.logs, splits}; }
+  // What that map would say, without the copy.
+  uint32_t log_count() const { return splits.CountLogs(settings.logs); }
+  LogId LogOf(uint16_t slot) const { return splits.LogOf(slot, settings.logs); }
 
   const Member* Find(NodeId node) const;
   Owner OwnerOf(LogId log) const;

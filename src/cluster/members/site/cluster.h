@@ -27,9 +27,6 @@ class Cluster {
   EtcdRuns& etcd_runs() { return etcd_runs_; }
   const RevisionAges& revision_ages() const { return revision_ages_; }
   PactLease& lease() { return lease_; }
-  // The latest word that this node has heard while the level did not let its cluster store one.
-  const std::optional<AwaitedPeers>& unstored_word() const { return unstored_word_; }
-  std::optional<AwaitedPeers>& unstored_word() { return unstored_word_; }
   // Notified when the view changes, and when a call to a healthy node fails.
   Signal& changed() { return changed_; }
 
@@ -105,7 +102,6 @@ class Cluster {
   EtcdRuns etcd_runs_{meta_};
   RevisionAges revision_ages_;
   PactLease lease_;
-  std::optional<AwaitedPeers> unstored_word_;
   Signal changed_;
   std::map<NodeId, Failure> failures_;
   std::map<NodeId, Incarnation> superseded_;  // The last of each node.

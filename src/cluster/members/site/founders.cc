@@ -3,7 +3,7 @@
 namespace harbor {
 
 bool HasMadeLogs(const View& view) {
-  for (uint32_t log = 0; log < view.settings.logs; ++log) {
+  for (uint32_t log = 0; log < view.log_count(); ++log) {
     if (view.OwnerOf(LogId{log}).epoch != Epoch{}) return true;
   }
   return false;

@@ -14,14 +14,14 @@ constexpr Duration kLeastPatience = 100ms;
 
 // So a site makes at most 500 marks a second, and 50 transactions even if no gatherer answers.
 Duration RoundInterval(const View& view) {
-  const auto logs = static_cast<int64_t>(view.settings.logs);
+  const auto logs = static_cast<int64_t>(view.log_count());
   const int64_t owners = std::min(logs, std::ssize(view.members));
   return std::max<Duration>({200ms, 20ms * owners, 2ms * logs});
 }
 
 NodeId Gatherer(const Cluster& cluster) {
   const auto& members = cluster.view().members;
-  const size_t logs = std::max<size_t>(cluster.settings().logs, 1);
+  const size_t logs = std::max<size_t>(cluster.view().log_count(), 1);
   const size_t group =
       std::clamp<size_t>(kLogsInGroup * members.size() / logs, 1, kMostNodesInGroup);
   const auto self = members.find(cluster.self());

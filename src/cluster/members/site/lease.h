@@ -16,6 +16,11 @@ class PactLease {
   // before every log has bound it, so each has one lease for nothing.
   void BeginIfNew(const Settings& bound, const Settings& next);
 
+  // Set while the node is in doubt whether its primary has forgotten a pact. It then needs a lease
+  // under this one, if it has no other. See node/fencing/start_check.h.
+  const std::optional<Pact>& presumed() const { return presumed_; }
+  void Presume(const std::optional<Pact>& pact) { presumed_ = pact; }
+
   // Says which pact the node is under now, if any.
   void Expect(const std::optional<Pact>& pact);
   // Whether that pact's lease has run out, or is overdue. Only for advice to clients and operators.
@@ -24,6 +29,7 @@ class PactLease {
  private:
   Ruling pact_;
   Instant until_{};
+  std::optional<Pact> presumed_;
   std::optional<Ruling> expected_;
   Instant due_{};
 };

@@ -51,7 +51,7 @@ Task<> Scrub(Cluster& cluster, uint32_t& next) {
   co_await Mend(cluster, std::string(kViewPrefix));
   co_await Mend(cluster, ClockKey());
   // One at a time, since together they may exceed what etcd sends in one reply.
-  const uint32_t logs = cluster.settings().logs;
+  const uint32_t logs = cluster.view().log_count();
   for (uint32_t done = 0; done < std::min(logs, kPointersPerScrub); ++done) {
     co_await Mend(cluster, PointerKey(LogId{next}));
     next = (next + 1) % logs;
@@ -67,7 +67,7 @@ Task<bool> HasSoundPointer(MetaStore& meta, LogId log, bool owned) {
 
 Task<> KeepRecordsWhole(Cluster& cluster) {
   // A keeper that is often restarted must not always begin with the same.
-  const uint32_t logs = cluster.settings().logs;
+  const uint32_t logs = cluster.view().log_count();
   uint32_t next = logs > kPointersPerScrub ? Random() % logs : 0;
   while (true) {
     co_await Sleep(kTurnInterval);
@@ -87,8 +87,8 @@ Task<SalvagedView> SalvageView(MetaStore& meta) {
     salvage.view.Merge(record);
   }
   const Settings& settings = salvage.view.settings;
-  std::vector<LogId> logs = LogsAndPossibleStreams(settings.logs);
-  std::ranges::copy(settings.branches.Logs(settings.logs), std::back_inserter(logs));
+  std::vector<LogId> logs = LogsAndPossibleStreams(salvage.view.log_count());
+  std::ranges::copy(settings.branches.Logs(salvage.view.log_count()), std::back_inserter(logs));
   const auto check = [&](size_t i) {
     const LogId log = logs[i];
     return HasSoundPointer(meta, log, salvage.view.RevisionOf(OwnerKey(log)) != 0);

@@ -26,14 +26,12 @@ std::string ClusterNodeId(ClusterId cluster, NodeId node) {
 }
 
 std::vector<SlotRange> SlotRanges(const SlotMap& map) {
-  const uint32_t logs = map.owners.size();
-  if (logs == 0) Reject("CLUSTERDOWN the cluster has no members yet");
+  if (map.owners.empty()) Reject("CLUSTERDOWN the cluster has no members yet");
   std::vector<SlotRange> ranges;
-  for (uint32_t log = 0; log < logs; ++log) {
-    if (ranges.empty() || ranges.back().owner != map.owners[log]) {
-      ranges.push_back({FirstSlot(log, logs), 0, map.owners[log]});
-    }
-    ranges.back().last = FirstSlot(log + 1, logs) - 1;
+  for (const auto& [slots, log] : map.logs().Runs()) {
+    const NodeId owner = map.owners[Raw(log)];
+    if (ranges.empty() || ranges.back().owner != owner) ranges.push_back({slots.first, 0, owner});
+    ranges.back().last = slots.end - 1;
   }
   return ranges;
 }

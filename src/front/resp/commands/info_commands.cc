@@ -47,7 +47,7 @@ std::vector<std::pair<std::string_view, std::string>> InfoSections(const Client&
                    "harbor_user_confirms:{:d}\r\nharbor_user_follows:{:d}\r\n"
                    "harbor_branch:{}\r\n",
                    settings.name, node.branch() ? "branch" : RoleName(settings.role.shown()),
-                   settings.logs, client.confirms, client.follows,
+                   node.view().log_count(), client.confirms, client.follows,
                    node.branch() ? node.branch()->name : "")},
   };
 }
@@ -131,7 +131,7 @@ void ReplyRole(Client& client, Args /*args*/, Reply& reply) {
   }
   const SlotMap* primary = KeepsFollowers(settings) ? nullptr : client.node.primary_site.Map();
   const HostPort address =
-      primary ? ParseHostPort(primary->OwnerOf(LogId{}).client_address) : HostPort{};
+      primary ? ParseHostPort(primary->OwnerOf(/*slot=*/0).client_address) : HostPort{};
   reply.Array(5);
   reply.Bulk("slave");
   reply.Bulk(address.host);

@@ -7,6 +7,7 @@
 #include "front/resp/session/entry_name.h"
 #include "front/resp/session/log_page.h"
 #include "front/resp/session/peer_wait.h"
+#include "log/format/recent_commits.h"
 
 namespace harbor::resp {
 namespace {
@@ -142,8 +143,11 @@ Task<> HarborWait(Client& client, Args args, Reply& reply) {
 Task<> ReplyWatermark(Log log, LogId id, std::string peer, Position wanted, Instant deadline,
                       Reply& reply) {
   log->RequireNotOutranked();
-  const Position last = co_await log->ConfirmLast();
-  co_await AwaitLog(*log, deadline, [&] { return log->Watermark(peer).value_or(0) >= wanted; });
+  const auto is_reached = [&] { return log->Watermark(peer).value_or(0) >= wanted; };
+  const std::optional<uint64_t> asked = is_reached() ? std::nullopt : log->ExpectProof();
+  const Position last = asked ? log->committed() : co_await log->ConfirmLast();
+  co_await AwaitLog(*log, deadline, is_reached);
+  if (asked && !log->IsProvedAfter(*asked)) co_await log->ConfirmLast();
   log->RequireNotOutranked();
   const std::optional<Position> watermark = log->Watermark(peer);
   reply.Array(3);
@@ -166,6 +170,35 @@ Task<> HarborWatermark(Client& client, Args args, Reply& reply) {
       slot, [&](Log log) { return ReplyWatermark(log, id, peer, wanted, deadline, reply); });
 }
 
+Task<> HarborRelayed(Client& client, Args args, Reply& reply) {
+  CheckMayWaitWithoutEra(client);
+  const bool waits = args.size() == 5;
+  if (!waits && args.size() != 3) RejectSyntax();
+  const std::string peer = PeerArg(client.node, args[2]);
+  const Position wanted = waits ? CountArg(args[3]) + 1 : 0;
+  const Instant deadline = waits ? DeadlineArg(args[4]) : Now();
+  const LogId log = client.node.LogOf(SlotOf(args[1]));
+  RelayedWatermarks* relayed = client.node.router.relayed();
+  if (relayed == nullptr) Reject("ERR no peer is named '{}'; see 'harbor peer list'", peer);
+  std::optional<RelayedWatermark> known = relayed->Find(log, peer);
+  while ((!known || known->position < wanted) && Now() < deadline) {
+    co_await relayed->moved().Wait(deadline);
+    known = relayed->Find(log, peer);
+  }
+  const Member* relay = relayed->RelayOf(log);
+  reply.Array(4);
+  reply.Integer(Raw(log));
+  known ? reply.Integer(known->position) : reply.Nil();
+  known ? reply.Integer(known->lag_at_most_ms) : reply.Nil();
+  relay != nullptr ? reply.Bulk(relay->client_address) : reply.Nil();
+}
+
+void HarborPositions(Client& client, Args args, Reply& reply) {
+  if (!Is(args[1], "on") && !Is(args[1], "off")) RejectSyntax();
+  client.wants_positions = Is(args[1], "on");
+  reply.Ok();
+}
+
 TermId TermArg(BytesView text) {
   uint64_t term = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), term, 16);
@@ -182,9 +215,11 @@ Task<> HarborLog(Client& client, Args args, Reply& reply) {
     args = args.first(args.size() - 2);
   }
   if (args.size() > 5) RejectArity("harbor.log");
-  const uint32_t logs = client.node.view().settings.logs;
+  const LogMap logs = client.node.view().log_map();
   const uint64_t id = CountArg(args[1]);
-  if (id >= logs) Reject("ERR no such log: this cluster has logs 0 to {}", logs - 1);
+  if (id >= logs.size()) Reject("ERR no such log: this cluster has logs 0 to {}", logs.size() - 1);
+  const auto slot = logs.FirstSlotOf(static_cast<LogId>(id));
+  if (!slot) Reject("ERR no such log: log {} has no slots", id);
   const Position from = CountArg(args[2]);
   if (from == 0) Reject("ERR positions start at 1");
   LogPage page{from, CountArg(args[3]), {}, client.node.options.max_reply_bytes, after};
@@ -192,8 +227,25 @@ Task<> HarborLog(Client& client, Args args, Reply& reply) {
     if (page.count != 1) Reject("ERR the count must be 1 if effects are skipped");
     page.skip = CountArg(args[4]);
   }
-  co_await client.ShowLog(FirstSlot(id, logs),
-                          [&](Log log) { return ReplyLogPage(log, page, reply); });
+  co_await client.ShowLog(*slot, [&](Log log) { return ReplyLogPage(log, page, reply); });
+}
+
+Task<> HarborCommits(Client& /*client*/, Args args, Reply& reply) {
+  const Instant since{Duration(CountArg(args[1]))};
+  const uint64_t part = CountArg(args[2]);
+  const uint64_t parts = CountArg(args[3]);
+  if (part >= parts) Reject("ERR the part counts from 0, and must be below the number of parts");
+  std::vector<RecentCommits::Commit> wanted = RecentCommits::OfThisNode().Since(since);
+  std::erase_if(wanted, [&](const auto& commit) { return Raw(commit.log) % parts != part; });
+  reply.Array(1 + 4 * wanted.size());
+  reply.Integer(Now().time_since_epoch().count());
+  for (const RecentCommits::Commit& commit : wanted) {
+    reply.Integer(Raw(commit.log));
+    reply.Integer(commit.first);
+    reply.Integer(commit.last);
+    reply.Integer(commit.at.time_since_epoch().count());
+  }
+  co_return;
 }
 
 Command Overlapping(Command command) {
@@ -216,6 +268,10 @@ Commands LogCommands() {
                         kReadOnly, HarborWait, kOneKey)),
       Overlapping(Alone("harbor.watermark", "key peer [above milliseconds]", -3, kReadOnly,
                         HarborWatermark, kOneKey)),
+      Alone("harbor.commits", "since part parts", 4, kReadOnly, HarborCommits),
+      // Any node answers, so the key is not declared as one.
+      Alone("harbor.relayed", "key peer [above milliseconds]", -3, kReadOnly, HarborRelayed),
+      ChangingNode(AtOnce("harbor.positions", "ON|OFF", 2, kReadOnly, HarborPositions)),
       // The log holds values that have since been deleted.
       {.name = "harbor.log",
        .usage = "log from count [skip] [AFTER token]",

@@ -158,7 +158,7 @@ Task<KeyPage> ReadPage(Client& client, uint16_t slot, const ScanOptions& options
 std::vector<uint32_t> ShownLogs(const Node& node) {
   const Member* self = node.view().Find(node.router.self());
   std::vector<uint32_t> logs;
-  for (uint32_t log = 0; log < node.view().settings.logs; ++log) {
+  for (uint32_t log = 0; log < node.view().log_count(); ++log) {
     if (ShownOwner(node.view(), node.router.self(), LogId{log}) == self) logs.push_back(log);
   }
   return logs;
@@ -173,9 +173,7 @@ void RequireOwnSite(const Client& client) {
 Task<std::vector<LogId>> LogsToScan(const Node& node) {
   if (!node.scan_help.shown_here) Reject("CLUSTERDOWN this node is starting");
   auto shown = co_await Try(node.scan_help.shown_here());
-  if (!shown.ok()) {
-    Reject("CLUSTERDOWN SCAN needs etcd, to learn which logs this node has had; use HARBOR.SCAN");
-  }
+  if (!shown.ok()) Reject("CLUSTERDOWN {}", shown.error().what());
   std::vector<LogId> logs;
   for (uint32_t log = shown->size(); log-- > 0;) {
     const Truth was_here = (*shown)[log];
@@ -217,8 +215,9 @@ Task<KeyPage> ReadPageAtAnyOwner(Client& client, LogId log, const ScanOptions& o
     RequireOwnSite(client);
     if (client.RouteOf(log).elsewhere == nullptr) {
       try {
-        const uint16_t slot = FirstSlot(Raw(log), node.view().settings.logs);
-        co_return co_await ReadPage(client, slot, options, from);
+        const auto slot = node.view().log_map().FirstSlotOf(log);
+        if (!slot) co_return KeyPage{};
+        co_return co_await ReadPage(client, *slot, options, from);
       } catch (const Rejection& rejection) {
         if (!rejection.redirects() && client.RouteOf(log).elsewhere == nullptr) throw;
       }
@@ -278,9 +277,11 @@ Task<> DbSize(Client& client, Args /*args*/, Reply& reply) {
   require_own_site();
   uint64_t keys = 0;
   for (const uint32_t log : ShownLogs(client.node)) {
+    const auto slot = client.node.view().log_map().FirstSlotOf(LogId{log});
+    if (!slot) continue;
     std::shared_ptr<KeyCount> count;
     try {
-      co_await client.ShowLog(FirstSlot(log, client.node.view().settings.logs), [&](auto served) {
+      co_await client.ShowLog(*slot, [&](auto served) {
         return RunRead(served, count = std::make_shared<KeyCount>());
       });
       keys += count->keys;
@@ -296,7 +297,11 @@ Task<> DbSize(Client& client, Args /*args*/, Reply& reply) {
 // A cursor of HARBOR.SCAN is "{tag}from": a hash tag that leads clients to a log's owner as a key
 // would, and in hex the first key of the page. So no node has anything to remember.
 Bytes ClusterCursor(const Node& node, uint32_t log, const Bytes& from) {
-  if (log == node.view().settings.logs) return "0";
+  const LogMap logs = node.view().log_map();
+  while (log < logs.size() && !logs.FirstSlotOf(LogId{log})) {
+    ++log;
+  }
+  if (log == logs.size()) return "0";
   uint32_t tag = 0;
   while (node.LogOf(SlotOf(fmt::to_string(tag))) != LogId{log}) {
     ++tag;

@@ -33,7 +33,7 @@ Task<> WatchRelay::TellOwners() {
   if (!tell_) co_return;
   const auto untold = watches_.Untold([this](uint16_t slot) {
     const View& view = router_.view();
-    const NodeId owner = view.OwnerOf(LogOfSlot(slot, view.settings.logs)).node;
+    const NodeId owner = view.OwnerOf(view.LogOf(slot)).node;
     return owner == router_.self() ? NodeId{} : owner;
   });
   Gather<Empty> calls;

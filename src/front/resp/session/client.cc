@@ -21,6 +21,7 @@ void Client::Reset() {
   access = node.authenticator.required() ? Access::kNone : Access::kAdmin;
   confirms = false;
   follows = false;
+  wants_positions = false;
   name.clear();
   multi.reset();
   Unwatch();
@@ -62,9 +63,10 @@ uint16_t Client::SlotFor(const Command& command, Args args) const {
 }
 
 uint16_t Client::NearestSlot() const {
-  const uint32_t logs = node.view().settings.logs;
-  for (uint32_t log = 0; log < logs; ++log) {
-    if (node.RouteOf(LogId{log}).here) return FirstSlot(log, logs);
+  const LogMap logs = node.view().log_map();
+  for (uint32_t log = 0; log < logs.size(); ++log) {
+    if (!node.RouteOf(LogId{log}).here) continue;
+    if (const auto slot = logs.FirstSlotOf(LogId{log})) return *slot;
   }
   return 0;
 }

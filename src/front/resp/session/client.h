@@ -51,6 +51,7 @@ struct Client {
   Access access = Access::kNone;
   bool confirms = false;
   bool follows = false;
+  bool wants_positions = false;
   // By the command that runs by itself now, whose reply is held for them.
   std::vector<Shown> shown;
   std::string name;
@@ -77,7 +78,8 @@ struct Client {
   uint64_t Sender() const;
   // A branch has no peer, and an application must run there unchanged. So its commit is enough.
   Service service() const {
-    return {confirms && node.branch() == nullptr, follows, access < Access::kReadWrite};
+    return {confirms && node.branch() == nullptr, follows, access < Access::kReadWrite,
+            wants_positions};
   }
   // It follows the primary, which is not this cluster.
   bool BelongsElsewhere() const { return follows && !KeepsFollowers(node.view().settings); }

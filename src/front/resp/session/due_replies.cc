@@ -54,6 +54,10 @@ size_t DueReplies::Take(size_t count, Bytes& out) {
     const Answers& answers = batches_.front().answers;
     const size_t begin = taken_ == 0 ? 0 : answers.ends[taken_ - 1];
     const size_t now = std::min(count - taken, answers.ends.size() - taken_);
+    if (taken_ == 0 && answers.position) {
+      // An attribute of RESP3, which belongs to the reply that follows it.
+      fmt::format_to(std::back_inserter(out), "|1\r\n+position\r\n:{}\r\n", *answers.position);
+    }
     taken_ += now;
     taken += now;
     out.append(answers.text, begin, answers.ends[taken_ - 1] - begin);

@@ -50,7 +50,7 @@ Task<> ReadKeyPage(std::shared_ptr<ServedLog> log, ScanOptions options, Bytes fr
 }
 
 Task<KeyPage> AnswerKeyPage(Node& node, GetKeyPage request) {
-  const bool exists = Raw(request.log) < node.view().settings.logs;
+  const bool exists = Raw(request.log) < node.view().log_count();
   const auto log = exists ? node.RouteOf(request.log, request.follows).here : nullptr;
   if (!log) Fail(Fault::kNotOwner, "this node does not serve log {}", Raw(request.log));
   KeyPage page;

@@ -149,9 +149,13 @@ void LogQueue::Accept(Flight& flight) {
     node_.recent_keys.Note(settings, RecentKeys::kWriter, key);
   }
   if (answers.writes > 0) node_.CountWrites(answers.writes, Now() - flight.work.received);
+  if (flight.reading && !flight.work.may_block) {
+    node_.read_pacer.NoteAnswered(answers.ends.size(), flight.work.received, Now());
+  }
   if (flight.confirmation && !answers.ends.empty()) {
     flight.confirmation->Request(node_.options.confirm_timeout);
   }
+  if (flight.work.service.tells_positions) answers.position = **flight.outcome;
   Keep(std::move(answers), std::move(flight.confirmation));
   EndHolds();
 }
@@ -235,6 +239,14 @@ HeldInput LogQueue::held() const {
   return {job.starts_at, job.starts_at + job.tick};
 }
 
+HeldInput LogQueue::held_for_reads() const {
+  if (idle()) return {};
+  const Instant tick =
+      flying_.empty() ? waiting_.back().gathers_until : flying_.back().work.gathers_until;
+  if (tick == Instant{}) return {};
+  return {tick, tick + ReadPacer::kPeriod};
+}
+
 void LogQueue::Launch(bool may_pile_up, Instant kept_until) {
   kept_until_ = kept_until;
   if (abandoned_ || asleep()) return;
@@ -253,9 +265,11 @@ bool LogQueue::LaunchFirst() {
       return true;
     }
     if (!FindLog()) return !holding_;
+    if (Gathers(work)) return false;
     if (!halt_ || *halt_) halt_ = std::make_shared<std::atomic<bool>>(false);
   } else if (flying_.front().reading || flying_.size() == kMaxFlights || *halt_ ||
              !work.refusal.empty()) {
+    work.waited_for_read = flying_.front().reading;
     return false;
   }
   if (const std::string why = work.service.confirms ? WhyNothingIsConfirmed(*served_) : "";
@@ -267,6 +281,33 @@ bool LogQueue::LaunchFirst() {
   if (work.prepaid_bytes > 0 && !account_.MayGrow(work.prepaid_bytes)) return false;
   Send(work);
   return true;
+}
+
+// The list stays open meanwhile, so a write that joins it ends the wait.
+bool LogQueue::Gathers(Work& work) {
+  const Instant now = Now();
+  const bool are_few_reads = work.open && !work.submits() && waiting_.size() == 1 &&
+                             work.list->requests().size() < ReadPacer::kEnoughReads;
+  if (!are_few_reads || work.service.confirms || !node_.read_pacer.Gathers(now)) {
+    work.gathers_until = {};
+    return false;
+  }
+  if (work.gathers_until == Instant{}) {
+    // Input that was kept in its socket for a tick came before that.
+    const Instant came =
+        kept_until_ == Instant{} ? work.received : std::min(work.received, kept_until_ - 1ms);
+    const Instant tick = served_->TickAfter(came + ReadPacer::kLead, ReadPacer::kPeriod);
+    // It has missed that tick's commit. If it awaited the next, so would all that follow it.
+    if (tick == Instant{} || (work.waited_for_read && tick - ReadPacer::kLead <= now)) return false;
+    work.gathers_until = tick - ReadPacer::kLead;
+    if (now < work.gathers_until) scope_.Spawn(WakeAt(work.gathers_until));
+  }
+  return now < work.gathers_until;
+}
+
+Task<> LogQueue::WakeAt(Instant time) {
+  co_await SleepUntil(time);
+  wake_();
 }
 
 void LogQueue::Send(Work& work) {
@@ -295,6 +336,8 @@ void LogQueue::Send(Work& work) {
   }
   auto job = std::make_shared<RequestJob>(std::move(plan), node_.jobs, halt_);
   job->kept_until = kept_until_;
+  job->is_patient = work.gathers_until != Instant{};
+  if (work.submits()) wrote_at_ = Now();
   Flight& flight =
       flying_.emplace_back(Flight{std::move(work), job, reading, std::move(confirmation)});
   flight.charge = Budget::Account::ChargeFor(flight.work.list->bytes()) + flight.work.prepaid_bytes;

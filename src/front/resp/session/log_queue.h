@@ -67,6 +67,9 @@ class LogQueue {
   bool idle() const { return waiting_.empty() && flying_.empty(); }
   // As Job::starts_at, of the last job.
   HeldInput held() const;
+  // The same, if its last requests are reads that gather for a tick. See ReadPacer.
+  HeldInput held_for_reads() const;
+  bool wrote_lately() const { return Now() < wrote_at_ + 1s; }
   // A write's outcome is unknown. It, and all behind it, will never be answered. That never befalls
   // a confirming user. The same holds once an abandoned request's reply is the next.
   bool broken() const { return broken_ || (abandoned_ && replies_.empty()); }
@@ -95,6 +98,8 @@ class LogQueue {
     bool reads_first = false;  // Its next request runs by itself, beside the log's writes.
     std::weak_ptr<ServedLog> tried_in;
     bool may_block = false;
+    bool waited_for_read = false;
+    Instant gathers_until{};  // Set if it is reads that wait, or have waited, for that tick.
 
     bool submits() const { return list->writes() && refusal.empty() && !reads_first; }
   };
@@ -115,6 +120,8 @@ class LogQueue {
   bool asleep() const { return blocked_ && blocked_->asleep(); }
   void Abandon();
   bool LaunchFirst();
+  bool Gathers(Work& work);
+  Task<> WakeAt(Instant time);
   bool FindLog();
   void Send(Work& work);
   void Hold();
@@ -153,6 +160,7 @@ class LogQueue {
   bool abandoned_ = false;
   size_t flying_charge_ = 0;
   Instant kept_until_{};
+  Instant wrote_at_{};
   bool recovering_ = false;
   bool holding_ = false;
   bool broken_ = false;

@@ -58,6 +58,57 @@ TEST_F(LogQueueTest, NothingPassesARead) {
   EXPECT_EQ(caller.Replies(), "$-1 $-1 +OK");
 }
 
+// The node has many readers that do not wait for each other, and a tick has just passed.
+class GatheringReads : public LogQueueTest {
+ protected:
+  GatheringReads() {
+    log().has_ticks = true;
+    while (!node().read_pacer.Gathers(Now()) ||
+           Now().time_since_epoch() % ReadPacer::kPeriod >= 1ms) {
+      node().read_pacer.NoteAnswered(1, Now() - 2ms, Now());
+      world.RunFor(1ms);
+    }
+    log().manual = true;
+  }
+};
+
+TEST_F(GatheringReads, ShareOnePatientJobAtTheTick) {
+  caller.Send("GET b");
+  caller.Send("GET b");
+  EXPECT_TRUE(log().pending.empty());
+  world.RunFor(6ms);
+  ASSERT_EQ(log().pending.size(), 1);
+  EXPECT_TRUE(log().pending[0].read && log().pending[0].job->is_patient);
+  log().RunNext();
+  EXPECT_EQ(caller.Replies(), "$-1 $-1");
+}
+
+TEST_F(GatheringReads, HoldUpNoWrite) {
+  caller.Send("GET b");
+  caller.Send("SET b 1");
+  ASSERT_EQ(log().pending.size(), 1);
+  log().RunNext();
+  EXPECT_EQ(caller.Replies(), "$-1 +OK");
+}
+
+TEST_F(GatheringReads, GoAtOnceIfTheyAreMany) {
+  std::string many = "GET b";
+  for (size_t i = 1; i < ReadPacer::kEnoughReads; ++i) {
+    many += ";GET b";
+  }
+  caller.Send(many);
+  ASSERT_EQ(log().pending.size(), 1);
+  EXPECT_FALSE(log().pending[0].job->is_patient);
+}
+
+TEST_F(GatheringReads, FollowALogThatMovesMeanwhile) {
+  caller.Send("GET b");
+  router.Close(0);
+  router.SetOwner(0, "there");
+  world.RunFor(ReadPacer::kPeriod);
+  EXPECT_EQ(caller.Replies(), "-MOVED 3300 127.0.0.1:2");
+}
+
 TEST_F(LogQueueTest, ReadsAreAnsweredWhenWritesAreRefused) {
   caller.Ask("SET b old");
   log().refusal = Fault::kReadOnly;

@@ -48,7 +48,7 @@ Node::Node(LogRouter& logs, RespOptions resp_options)
   scope_.Spawn(CloseFollowersWithoutLease(*this));
 }
 
-LogId Node::LogOf(uint16_t slot) const { return LogOfSlot(slot, view().settings.logs); }
+LogId Node::LogOf(uint16_t slot) const { return view().LogOf(slot); }
 
 Route Node::RouteOf(LogId log) const {
   std::shared_ptr<ServedLog> here = router.Find(log);
@@ -71,7 +71,7 @@ Route Node::RouteOf(LogId log, bool follows) {
   }
   const SlotMap* map = primary_site.Map();
   if (map == nullptr) return {.lacks_primary = primary_site.IsUnknown()};
-  const SlotMap::Server& owner = map->OwnerOf(log);
+  const SlotMap::Server& owner = map->OwnerOf(view().log_map().FirstSlotOf(log).value_or(0));
   return {.elsewhere = owner.up ? &owner.client_address : nullptr};
 }
 
@@ -138,7 +138,7 @@ Task<> Node::FollowChanges() {
   while (true) {
     view_replies.clear();
     const std::vector<LogId> before = std::exchange(own_logs_, {});
-    for (uint32_t number = 0; number < view().settings.logs; ++number) {
+    for (uint32_t number = 0; number < view().log_count(); ++number) {
       const LogId log{number};
       const std::shared_ptr<ServedLog> served = router.Find(log);
       if (served || view().OwnerOf(log).node == router.self()) own_logs_.push_back(log);

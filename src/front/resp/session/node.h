@@ -11,6 +11,7 @@
 #include "front/resp/session/key_page.h"
 #include "front/resp/session/peer_rounds.h"
 #include "front/resp/session/primary_site.h"
+#include "front/resp/session/read_pacer.h"
 #include "front/resp/session/request_job.h"
 #include "log/owner/served_log.h"
 
@@ -30,6 +31,7 @@ struct Service {
   bool confirms = false;
   bool follows = false;
   bool only_reads = false;
+  bool tells_positions = false;  // The connection's choice, and not the user's.
 
   bool operator==(const Service&) const = default;
 };
@@ -103,6 +105,7 @@ class Node {
   PeerRounds peer_rounds{options.await_peer, news};
   PrimarySite primary_site{router, options.find_primary, [this] { view_replies.clear(); }};
   RecentKeys recent_keys;
+  ReadPacer read_pacer;
   ExpectedWrites expected_writes;
   ScanHelp scan_help;
   WatchCopies watch_copies{router, jobs->lost_watches};

@@ -16,7 +16,7 @@ std::shared_ptr<const PeerRounds::Round> PeerRounds::Join(const std::string& pee
   std::shared_ptr<Round> round = line.last.lock();
   if (round && !round->started) return round;
   line.last = round = std::make_shared<Round>();
-  const size_t most_owners = std::min<size_t>(view.settings.logs, view.members.size());
+  const size_t most_owners = std::min<size_t>(view.log_count(), view.members.size());
   round->scope.Spawn(Run(*round, line, peer, most_owners));
   return round;
 }

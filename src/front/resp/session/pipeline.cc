@@ -116,6 +116,15 @@ void Pipeline::Emit(Bytes& out) {
   }
 }
 
+HeldInput Pipeline::held() const {
+  if (empty() || order_.back().queue == nullptr) return {};
+  const HeldInput for_reads = order_.back().queue->held_for_reads();
+  if (for_reads.until == Instant{}) return order_.back().queue->held();
+  // A write that was left in the socket would miss its own tick.
+  const auto wrote = [](const auto& entry) { return entry.second.wrote_lately(); };
+  return std::ranges::any_of(queues_, wrote) ? HeldInput{} : for_reads;
+}
+
 bool Pipeline::queues_idle() const {
   return std::ranges::all_of(queues_, [](const auto& entry) { return entry.second.idle(); });
 }

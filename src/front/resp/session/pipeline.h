@@ -48,9 +48,7 @@ class Pipeline {
   const Budget::Account& account() const { return account_; }
   bool empty() const { return order_.empty(); }
   // As LogQueue's, if the last request is for a log.
-  HeldInput held() const {
-    return empty() || !order_.back().queue ? HeldInput{} : order_.back().queue->held();
-  }
+  HeldInput held() const;
   // For the jobs from now on. See Job::kept_until.
   void set_kept_until(Instant time) { kept_until_ = time; }
   // Every request for a log has run, though its reply may be behind a late one.

@@ -40,6 +40,8 @@ struct Answers {
   std::vector<RefusedWrites::Fate> fates;
   // If the plan has keepers: for each reply, those that must confirm it.
   std::vector<Keepers::Need> keepers;
+  // If the client is to be told it: the log's position after them all.
+  std::optional<Position> position;
 };
 
 // One attempt at a list. It stops early rather than hold too many reply bytes, overfill a commit

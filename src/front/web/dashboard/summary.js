@@ -75,6 +75,14 @@ function diskFigure({ storage, advice }) {
   return figure("First disk full in", span(1000 * storage.seconds_until_full), detail, alarm?.severity);
 }
 
+function failoverFigure({ heir, failover: { mode, max_loss_ms: limit, ready, reason } }) {
+  const label = mode === "report-only" ? "Failover (report only)" : "Failover";
+  if (mode === "manual") return figure(label, "manual", `an operator must promote ${heir}`);
+  if (ready === null) return figure(label, "unknown", "");
+  if (!ready) return figure(label, "not ready", reason, "warning");
+  return figure(label, "ready", `to ${heir}, losing at most ${span(limit)}`);
+}
+
 function adviceItem({ severity, problem, action }) {
   const words = action.split("`").map((part, i) => (i % 2 ? html("code", "", part) : part));
   return html("li", severity, html("span", "severity", severity), html("p", "", html("strong", "", problem), " ", ...words));
@@ -95,6 +103,7 @@ export function showSummary(report, copy) {
     lossFigure(report, copy),
     figure("Entries a second", count(report.entries_per_second), served),
     diskFigure(report),
+    ...(report.witness ? [failoverFigure(report.witness)] : []),
   );
 
   // Left alone while it is the same, so that a command can be selected and copied.

@@ -1,4 +1,4 @@
-#include "mirror/loss/known_lack.h"
+#include "mirror/loss/lack_keeper.h"
 
 namespace harbor {
 namespace {
@@ -24,20 +24,55 @@ Task<bool> TryToStore(MetaStore& meta, std::string key, KnownLack lack) {
   co_return written.applied;
 }
 
-Task<> Store(MetaStore& meta, std::string key, KnownLack lack) {
+}  // namespace
+
+LackKeeper::LackKeeper(OpenLog& open_log) : open_log_(open_log) {
+  if (!open_log.arrears.lack()) scope_.Spawn(Load());
+}
+
+void LackKeeper::Note(const KnownLack& told) {
+  if (!open_log_.Lacks(told) || !SaysMore(told, noted_)) return;
+  noted_ = told;
+  Learn(told);
+  ++storing_;
+  scope_.Spawn(Store(told));
+}
+
+Task<bool> LackKeeper::AwaitStored(Instant give_up) {
+  const auto is_due = [this] { return storing_ > 0 && open_log_.Lacks(noted_); };
+  while (is_due() && Now() < give_up) {
+    co_await stored_.Wait(give_up);
+  }
+  co_return !is_due();
+}
+
+// A damaged record may have said anything, so it counts as no answer.
+Task<> LackKeeper::Load() {
+  MetaStore& meta = open_log_.context.cluster.meta();
   while (true) {
-    auto is_stored = co_await Try(TryToStore(meta, key, lack));
-    if (is_stored.ok() && *is_stored) co_return;
+    auto read = co_await Try(meta.Commit({.get = {KeyOf(open_log_.id())}}));
+    if (read.ok() && read->got[0].check != MetaStore::Check::kFailed) {
+      const MetaStore::Record& stored = read->got[0];
+      co_return Learn(stored.revision != 0 ? UnpackMeta<KnownLack>(stored.value) : KnownLack{});
+    }
     co_await Sleep(kRetryAfterFailure);
   }
 }
 
-}  // namespace
+Task<> LackKeeper::Store(KnownLack lack) {
+  MetaStore& meta = open_log_.context.cluster.meta();
+  while (true) {
+    auto is_stored = co_await Try(TryToStore(meta, KeyOf(open_log_.id()), lack));
+    if (is_stored.ok() && *is_stored) break;
+    co_await Sleep(kRetryAfterFailure);
+  }
+  --storing_;
+  stored_.Notify();
+}
 
-void LackRecorder::Note(KnownLack lack) {
-  if (lack.confirmed == 0 || !SaysMore(lack, noted_)) return;
-  noted_ = lack;
-  scope_.Spawn(Store(meta_, KeyOf(log_), lack));
+void LackKeeper::Learn(const KnownLack& lack) {
+  const std::optional<KnownLack>& known = open_log_.arrears.lack();
+  if (!known || (lack.confirmed > 0 && SaysMore(lack, *known))) open_log_.arrears.NoteLack(lack);
 }
 
 Task<std::map<LogId, KnownLack>> ReadKnownLacks(MetaStore& meta) {

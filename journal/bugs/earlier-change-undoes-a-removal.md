@@ -1,0 +1,25 @@
+# A standby's earlier change brought a removed user back
+
+**Found by** a model testing users across a cut link.
+
+**Showed** In a cut, `user set app --no-confirm` ran at the standby. Later the primary gave `app` a new password and removed it. After the cut both sites
+admitted the first password again.
+
+**Cause** There were two. A record took its reign from `followed`, which is empty at a first primary and era 1 at its standby, so the standby always won.
+And all changes counted alike, so within one reign a flag's change could beat a removal, and bring its whole account along.
+
+**Fix** A first primary records its own reign. A change now adds a weight to the record's count: most for a removal, then for a new password, then for being
+made at the primary. The order is still total, and a change still outranks all that its site knew of. No stored field changed.
+
+**Test** `UserRulesInACut`. Four of its eight cases failed before; the others keep the primary from simply winning always.
+
+**Wrong guesses** None. Dates were not tried, since they trust clocks.
+
+**Cost** A removal also beats a new password that the other site set later in the same cut. Add the user again.
+
+**Still open** One whole account wins, and nothing reports the loser. So a new password at one site undoes a lower access at the other, and a flag's change
+at the primary undoes a lower access at the standby. The first record of a file's user counts as a new password, so there the primary's flag also undoes the
+standby's password. A later reign still beats all that it has not heard. Merging each field by itself would end these, and needs new stored fields.
+
+The same tester found two more, which are in the known issues. `peer remove` does not end a peer's right to change users, which rests on its certificate.
+And a loopback standby that is left with no user asks for no password after a restart.
