@@ -15,15 +15,11 @@
 
 import argparse
 import json
-import os
-import threading
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import nullcontext
 from dataclasses import dataclass, field, replace
-from pathlib import Path
 
-from harness import Json
+from harness import Json, without_page_cache
 from rig import Rig, require
 from systems import KvrocksNoSync, Setup, System, proc_number
 from table import Figures, Table, common_options, has_peer, tabulating
@@ -46,26 +42,6 @@ class SmallKvrocks(KvrocksNoSync):
                 f"rocksdb.block_cache_size {self.memory_mib // 4}",
                 f"rocksdb.write_buffer_size {self.memory_mib // 8}",
                 "rocksdb.max_write_buffer_number 2", "rocksdb.cache_index_and_filter_blocks yes"]
-
-
-@contextmanager
-def without_page_cache(folder: Path) -> Iterator[None]:
-    """Drops the folder's files from the page cache, ten times a second."""
-    over = threading.Event()
-
-    def drop() -> None:
-        while not over.wait(0.1):
-            for parent, _, names in os.walk(folder):
-                for name in names:
-                    with suppress(OSError), open(Path(parent, name), "rb") as file:
-                        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-
-    with ThreadPoolExecutor() as pool:
-        pool.submit(drop)
-        try:
-            yield
-        finally:
-            over.set()
 
 
 @dataclass

@@ -48,6 +48,7 @@ def declare_plan(parser: argparse.ArgumentParser) -> None:
         help="measure it; 0.4.1 needs a patch for that")
     add("--burst-ms", type=float, default=5, help="as for harbor bench")
     add("--accounts", type=int, default=1_000_000, help="opened in each log")
+    add("--profile-bytes", type=int, default=0, help="of noise beside each account")
     add("--fill-writes", type=int, default=1_000_000, help="that each log takes beforehand")
     add("--seconds", type=int, default=360, help="of the run")
     add("--calm", type=int, default=60, help="seconds before the first fault")
@@ -55,9 +56,12 @@ def declare_plan(parser: argparse.ArgumentParser) -> None:
     add("--period", type=float, default=30, help="seconds between losses of a DR machine")
     add("--slow-share", type=float, default=0.1, help="of each site's hosts, at half speed")
     add("--stutter", action="store_true", help="stop those in turns of 20 to 150 ms, not of 5")
+    add("--depth", action="store_true",
+        help="rebuild one DR node after another, and kill a primary server in each period")
     add("--promoted-seconds", type=int, default=40, help="of load on the promoted DR")
     add("--base-port", type=int, default=7400, help="as for harbor init")
     add("--listen", default="0.0.0.0", help="the address to bind; empty for each host's own")
+    add("--encrypt", action="store_true", help="both sites, at rest")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting for both sites")
 
 
@@ -100,6 +104,7 @@ def make_plan(options: argparse.Namespace) -> None:
     listen = ["--listen", options.listen] if options.listen else []
     plan.create({"primary": options.primary_nodes, "dr": options.dr_nodes},
                 [f"--base-port={options.base_port}", *listen,
+                 *(["--encrypt"] if options.encrypt else []),
                  *(f"--set={setting}" for setting in options.set)])
     print("slow:", *plan.slow_hosts("primary"), *plan.slow_hosts("dr"))
     for fault in plan.faults():

@@ -57,7 +57,8 @@ class Client:
     def fill(self) -> None:
         plan = self.host.plan
         for size, flags in (
-                (plan.accounts, ["--workload", "accounts", "--pipeline", 20, "--accounts"]),
+                (plan.accounts, ["--workload", "accounts", "--profile-bytes", plan.profile_bytes,
+                                 "--pipeline", 20, "--accounts"]),
                 (plan.fill_writes, ["--record", self.record("fill"), "--requests"])):
             if size == 0:
                 continue
@@ -72,7 +73,7 @@ class Client:
         plan, load = self.host.plan, f"run{self.number}"
         self.host.note(f"{load}-plan", seconds=plan.seconds, calm=plan.calm, rate=plan.rate,
                        slow=[host for site in SITES for host in plan.slow_hosts(site)],
-                       faults=len(plan.faults()))
+                       faults=len(plan.faults()), depth=plan.depth)
         # The primary is to die with writes in flight.
         ending = [plan.seconds + 1, "--drain-seconds", 1] if disaster else [plan.seconds]
         exposure = ["--exposure", plan.file("dr"), "--exposure-password-file",

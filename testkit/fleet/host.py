@@ -89,9 +89,15 @@ class Host:
         self.signal(names, signal.SIGKILL)
         wait_for(lambda: not self.pids(names), f"{names} to end")
 
+    def folder_of(self, name: str) -> Path:
+        return self.plan.folder / "data" / name
+
+    def blocks_of(self, node: str) -> Path:
+        return self.folder_of(node) / "blocks"
+
     def wipe(self, names: list[str]) -> None:
         for name in names:
-            shutil.rmtree(self.plan.folder / "data" / name, ignore_errors=True)
+            shutil.rmtree(self.folder_of(name), ignore_errors=True)
 
 
 def stat_of(pid: int) -> list[str]:

@@ -2,6 +2,7 @@
 
 import json
 import math
+from collections.abc import Iterator
 from functools import cached_property
 from operator import itemgetter
 from pathlib import Path
@@ -13,6 +14,8 @@ CAUGHT_UP_MS = 500
 FIGURES = {"exposure": "worst_exposure_ms", "any": "worst_any_lag_ms", "owner": "worst_lag_ms"}
 FAULT_NAMES = {"lose": "loses its disks", "kill": "is killed", "silence": "goes silent",
                "return": "returns"}
+
+Rows = Iterator[tuple[str, str]]
 
 
 def percentile(values: list[float], percent: float) -> float:

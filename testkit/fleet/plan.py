@@ -48,6 +48,7 @@ class Plan:
     exposure: bool
     burst_ms: float
     accounts: int
+    profile_bytes: int
     fill_writes: int
     seconds: int
     calm: int
@@ -55,6 +56,7 @@ class Plan:
     period: float
     slow_share: float
     stutter: bool
+    depth: bool
     promoted_seconds: int
 
     @staticmethod
@@ -70,7 +72,8 @@ class Plan:
         self.folder.mkdir(parents=True)
         roles: dict[str, list[object]] = {
             "dr": ["--role=standby", "--logs", self.logs],
-            "primary": ["--role=primary", "--peer", self.file("dr")]}
+            "primary": ["--role=primary", "--peer", self.file("dr"),
+                        *(["--code=rs(10,4)"] if self.depth else [])]}
         for site, role in roles.items():
             etcd = ["--etcd-hosts", *self.hosts_of(site)[:ETCD_MEMBERS]] if self.etcd_alone else []
             run(self.harbor, "init", "-c", self.file(site), *role, "--secure", "--nodes",
@@ -114,17 +117,23 @@ class Plan:
         """In each period a DR machine is lost, and in every other a primary server is killed.
 
         Once on each site a whole machine goes silent. Nothing coincides, so that each has a figure.
+        The depth run kills a primary server in each period, and has its own chain of rebuilds.
         """
         faults: list[Fault] = []
 
         def add(begins: float, ends: float, kind: str, site: str) -> None:
             host = self.victim(site, turn)
             nodes = [node["name"] for node in self.processes_on(host, "nodes")]
+            # The depth run comes to each host many times.
+            killed = nodes[turn // len(self.node_hosts(site)) % len(nodes) if self.depth else 0]
             faults.append(Fault(self.calm + (turn + begins) * self.period,
                                 self.calm + (turn + ends) * self.period, kind, site, host,
-                                nodes[:1] if kind == "kill" else nodes))
+                                [killed] if kind == "kill" else nodes))
 
         for turn in range(int((self.seconds - self.calm - self.tail) // self.period)):
+            if self.depth:
+                add(1 / 2, 3 / 4, "kill", "primary")
+                continue
             add(0, 2 / 3, "silence" if turn == 1 else "lose", "dr")
             if turn % 2 == 0:
                 add(1 / 3, 5 / 6, "kill", "primary")

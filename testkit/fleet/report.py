@@ -10,14 +10,13 @@ from pathlib import Path
 
 from ..launcher.stages import Stages, bounds_of, describe_worst
 from .breakdown import Breakdown
-from .outputs import Outputs, percentile
+from .depth_report import depth_rows
+from .outputs import Outputs, Rows, percentile
 from .watch import STAGE_SECONDS
 
 # A fault's figure is the worst lag until the next fault or return, or for this long.
 FAULT_SECONDS = 6
 SETTLING_SECONDS = 10
-
-Rows = Iterator[tuple[str, str]]
 
 
 class Report(Outputs):
@@ -85,7 +84,9 @@ class Report(Outputs):
         yield "Records that passed", f"{len(passed)} of {len(list(self.folder.rglob('*.rec')))}"
 
     def rows(self) -> dict[str, str]:
-        return dict((*self.lag_rows(), *self.fault_rows(), *self.cpu_rows(), *self.disaster_rows()))
+        depth = depth_rows(self) if self.plan.get("depth") else ()
+        return dict((*self.lag_rows(), *depth, *self.fault_rows(), *self.cpu_rows(),
+                     *self.disaster_rows()))
 
     def remarks(self) -> Iterator[str]:
         yield "slowed: " + " ".join(self.plan["slow"])

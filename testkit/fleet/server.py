@@ -6,13 +6,18 @@ import time
 from contextlib import ExitStack
 from dataclasses import asdict, dataclass
 
+from ..launcher.page_cache import without_page_cache
 from ..launcher.slowing import capped, slowed, stuttering
 from .host import Host, sleep_until
 from .plan import FLOW_SECONDS, PROMOTED_LOAD_AT, Fault
+from .rebuilds import Rebuilds
 from .watch import metrics, served, total, watching
 
 DATA_BLOCKS, STRIPE_BLOCKS = 10, 14
 LOOK_AHEAD_SECONDS = 3
+# A disk of 125 MB/s fills 0.6 GB of the page cache in this time.
+CACHED_SECONDS = 5
+EVICTION_SECONDS = 60
 
 
 @dataclass
@@ -40,11 +45,16 @@ class Server:
             before = metrics(host) if time.time() < at else None
             sleep_until(at)
             self.slow_down(during)
+            if plan.depth:
+                during.enter_context(without_page_cache(*map(host.blocks_of, host.nodes),
+                                                        every_seconds=CACHED_SECONDS))
             if before is not None:
                 self.require_flow(at, before)
             for fault in plan.faults():
                 if fault.host == host.name and time.time() < at + fault.second:
                     self.suffer(fault, at)
+            if plan.depth:
+                self.lose_disks_in_turn(at)
             sleep_until(at + plan.seconds)
             if disaster and host.site == "primary":
                 self.stop()
@@ -109,6 +119,16 @@ class Server:
         finally:
             host.note(f"run{self.number}-faults", **asdict(fault) | {"kind": "return"})
             host.start(fault.nodes)
+
+    def lose_disks_in_turn(self, at: float) -> None:
+        host = self.host
+        rebuilds = Rebuilds(host, f"run{self.number}", at)
+        for node in rebuilds.turns():
+            with rebuilds.timing(node):
+                host.kill([node])
+                host.wipe([node])
+                self.evict([node], time.time() + EVICTION_SECONDS)
+                host.start([node])
 
     def evict(self, nodes: list[str], deadline: float) -> None:
         """It is refused until the cluster has seen that they are down."""

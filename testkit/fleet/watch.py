@@ -14,8 +14,10 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from ..launcher.page_cache import bytes_under
 from ..launcher.stages import scrape, times_between
 from .host import Host, stat_of
+from .plan import SITES
 
 STAGE_SECONDS = 10
 
@@ -98,6 +100,17 @@ class Watch:
         self.host.note(f"{self.load}-stages", site=self.host.site, times=times)
         self.host.note(f"{self.load}-counters", counters=counters(texts))
 
+    def note_sizes(self) -> None:
+        host, notes = self.host, f"{self.load}-sizes"
+        for member in host.etcd:
+            host.note(notes, site=host.site,
+                      sizes={"etcd's file": bytes_under(host.folder_of(member) / "member/snap")})
+        for site in SITES if host.name == host.plan.clients[0] else ():
+            storage = host.status(site).get("storage", {})
+            host.note(notes, site=site, sizes={"Kept log": storage.get("log_bytes"),
+                                               "Data": storage.get("data_bytes"),
+                                               "Disks": storage.get("disk_bytes")})
+
 
 @contextmanager
 def noting_stalls(host: Host, load: str) -> Iterator[None]:
@@ -126,6 +139,8 @@ def watching(host: Host, load: str, start: float) -> Iterator[None]:
             watchers = [pool.submit(repeat, watch.note_cpu, 1)]
             if host.site:
                 watchers.append(pool.submit(repeat, watch.note_stages, STAGE_SECONDS))
+            if host.plan.depth:
+                watchers.append(pool.submit(repeat, watch.note_sizes, STAGE_SECONDS))
             yield
         finally:
             over.set()

@@ -69,14 +69,15 @@ def test_start_times_a_start_and_a_restart(tmp_path, ports):
 
 
 @pytest.fixture
-def fleet(tmp_path, ports):
+def fleet(tmp_path, ports, request):
     """A function that plays a phase on the servers, and on the client unless it is left out."""
     plan = ["-m", "testkit.fleet", tmp_path / "plan"]
     servers = [f"127.0.0.{number}" for number in range(2, 11)]
     finish(python(*plan, "plan", *PROGRAMS, "--primary", *servers[:4], "--dr", *servers[4:],
                   "--clients", "load", "--primary-nodes", 4, "--dr-nodes", 18, "--rate", 400,
                   "--accounts", 2000, "--fill-writes", 100, "--seconds", 12, "--calm", 8,
-                  "--tail", 0, "--period", 4, "--listen=", "--base-port", ports.base))
+                  "--tail", 0, "--period", 4, "--listen=", "--base-port", ports.base,
+                  *getattr(request, "param", [])))
 
     def play(*phase, client=True):
         return [python(*plan, *phase, "--me", place, "--data", tmp_path / f"data{place}",
@@ -101,6 +102,19 @@ def test_hosts_play_one_schedule_and_the_report_merges_it(fleet, tmp_path):
     assert "| Records that passed | 2 of 2 |" in table
     assert re.search(r"Worst log, \*exposure\*: p99 ms\*\* \| \*\*\d", table)
     assert "| Hosts: the median; 90%; the highest |" in table
+
+
+@pytest.mark.parametrize("fleet", [["--depth", "--primary-nodes", 16, "--logs", 4, "--seconds", 20,
+                                    "--period", 12, "--slow-share", 0]], indirect=True)
+def test_the_depth_run_loses_disks_in_turn_and_reports_sizes(fleet, tmp_path):
+    for phase in ("fill", "run", "check"):
+        list(map(finish, fleet(phase)))
+    table = finish(python("-m", "testkit.fleet.report", tmp_path / "out", *PROGRAMS[2:]))
+    ended, began = map(int, re.search(r"seconds in them \| (\d+); (\d+);", table).groups())
+    assert began >= 1 and began - ended <= 1
+    assert "| Scheduled faults that took place | 1 of 1 |" in table
+    assert "| Records that passed | 2 of 2 |" in table
+    assert "| Kept log, primary: most MB" in table and "| etcd's file, dr: most MB" in table
 
 
 def test_servers_stop_early_if_a_host_is_missing_or_no_load_flows(fleet, tmp_path):
