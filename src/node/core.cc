@@ -89,7 +89,7 @@ class RunningCore final : public Core {
 
     clock_keeper_.emplace(cluster_, server_, surroundings_.disk, options_.boot,
                           surroundings_.is_clock_synchronized);
-    const auto lag = [this] { return host_ ? host_->active_lag() : Duration{}; };
+    const auto lag = [this] { return active_lag(); };
     const auto serves = [this](LogId log) { return host_ && host_->Find(log) != nullptr; };
     health_.emplace(cluster_, server_, pulse_, detector_, *store_, surroundings_, lag, serves,
                     options_);
@@ -128,6 +128,7 @@ class RunningCore final : public Core {
   LogRouter& logs() override { return *host_; }
   Cluster& cluster() override { return cluster_; }
   RpcServer& server() override { return server_; }
+  Duration active_lag() const override { return host_ ? host_->active_lag() : Duration{}; }
 
   NodeStatus Status() override {
     const BlockStore::Usage usage = store_->usage();

@@ -50,6 +50,8 @@ class Core {
   virtual Cluster& cluster() = 0;
   virtual RpcServer& server() = 0;
   virtual NodeStatus Status() = 0;
+  // The worst of the logs whose entries are flowing to or from this node.
+  virtual Duration active_lag() const = 0;
   // For comparison with those of other sites.
   virtual void SetFileUsers(std::map<std::string, UserRecord::Account> accounts) = 0;
   // Asks other clusters, once.

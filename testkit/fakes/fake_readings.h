@@ -70,6 +70,7 @@ class FakeCore final : public Core {
   Cluster& cluster() override { return cluster_; }
   RpcServer& server() override { return server_; }
   NodeStatus Status() override { return status; }
+  Duration active_lag() const override { return {}; }
   Task<std::optional<PrimaryMap>> FindPrimaryMap() override { co_return std::nullopt; }
   void SetFileUsers(std::map<std::string, UserRecord::Account> /*accounts*/) override {}
   Task<> Leave() override { co_return; }

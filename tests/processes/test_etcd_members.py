@@ -1,6 +1,7 @@
 """`harbor etcd` alone: its limits, and members that start with no data."""
 
 import re
+import time
 from urllib.error import HTTPError
 
 import pytest
@@ -92,3 +93,15 @@ def test_etcd_has_room_for_every_logs_tail(members):
     metrics = members[0].fetch("/metrics")
     quota = re.search(rb"^etcd_server_quota_backend_bytes (.*)", metrics, re.MULTILINE)
     assert float(quota[1]) == 8 * 2**30
+
+
+def test_etcd_drops_its_past_within_minutes_of_a_start(members):
+    """Each restart puts that off again."""
+    def has_compacted():
+        members[0].put(b"a mark")
+        time.sleep(1)
+        metrics = members[0].fetch("/metrics")
+        return re.search(rb"^etcd_debugging_mvcc_compact_revision [1-9]", metrics, re.MULTILINE)
+
+    start_all(members)
+    wait_until(has_compacted, "a compaction", 240)

@@ -65,7 +65,8 @@ std::vector<std::string> MemberFlags(const Config& config, const EtcdMember& sel
       fmt::format("--initial-cluster={}", fmt::join(members, ",")),
       fmt::format("--initial-cluster-state={}", entry.token ? "new" : "existing"),
       "--auto-compaction-mode=periodic",
-      "--auto-compaction-retention=10m",
+      // A member first compacts when it has run this long, and keeps up to twice as much.
+      "--auto-compaction-retention=2m",
       "--log-level=warn",
   };
   if (entry.token) flags.push_back("--initial-cluster-token=" + *entry.token);

@@ -28,6 +28,7 @@
 #include "front/web/server.h"
 #include "log/rocks/rocks_engine.h"
 #include "node/core.h"
+#include "node/host/fill_pacer.h"
 #include "node/joining/audit_keeper.h"
 #include "node/requests/peer_catch_up.h"
 #include "storage/blocks/local_cache.h"
@@ -81,12 +82,14 @@ RespOptions ClientOptionsFor(const Config& config, ConnectionLimits limits) {
 }
 
 // RocksDB gets half of the memory. The rest is for log tails, batches and clients.
-RocksOptions RocksOptionsFor(const Config& config, std::shared_ptr<LocalCache> cache) {
+RocksOptions RocksOptionsFor(const Config& config, std::shared_ptr<LocalCache> cache,
+                             FillPacer& pacer) {
   const size_t memory = config.memory_bytes / 2;
   return {.memory_bytes = memory,
           .buffer_bytes = FlushBytes(config),
           .compaction_threads = static_cast<int>(config.compaction_threads),
-          .local_cache = std::move(cache)};
+          .local_cache = std::move(cache),
+          .admit_fill = std::bind_front(&FillPacer::Admit, &pacer)};
 }
 
 class NodeProcess {
@@ -105,7 +108,7 @@ class NodeProcess {
         cache_(std::make_shared<LocalCache>(disk_)),
         network_(loop, credentials_),
         etcd_(loop, credentials_, config.EtcdAddresses()),
-        engines_(RocksOptionsFor(config, cache_)) {}
+        engines_(RocksOptionsFor(config, cache_, fill_pacer_)) {}
 
   Task<> Run(RecoverCluster recover, PromoteUnattended promote) {
     // A sanitizer replaces the allocator, and its own memory would count.
@@ -238,6 +241,8 @@ class NodeProcess {
   std::shared_ptr<LocalCache> cache_;
   TlsNetwork network_;
   EtcdStore etcd_;
+  FillPacer fill_pacer_{config_.core.repair,
+                        [this] { return core_ ? core_->active_lag() : Duration{}; }};
   RocksEngineFactory engines_;
   std::unique_ptr<Core> core_;
   std::optional<resp::FellowPorts> fellow_ports_;

@@ -29,9 +29,18 @@ class DeepStore : public EngineFixture {
     factory_.reset();
     cache_ = std::make_shared<LocalCache>(disk_);
     cache_->Tidy(room, {});
-    factory_.emplace(RocksOptions{.memory_bytes = 64 * kMiB, .local_cache = cache_});
+    factory_.emplace(RocksOptions{.memory_bytes = 64 * kMiB,
+                                  .local_cache = cache_,
+                                  .admit_fill = std::bind_front(&DeepStore::Admit, this)});
     factory_->ScaleMemory(/*cache_share=*/0, /*buffers_share=*/1);
     engine_ = loop_.Run(factory_->Open(store_));
+  }
+
+  Task<> Admit(uint64_t bytes) {
+    while (holds_fill_) {
+      co_await Sleep(1ms);
+    }
+    admitted_ += bytes;
   }
 
   void Fill(const Bytes& value, int rows = kRows) {
@@ -93,6 +102,8 @@ class DeepStore : public EngineFixture {
   std::optional<RocksEngineFactory> factory_;
   std::unique_ptr<Engine> engine_;
   Bytes value_;
+  bool holds_fill_ = false;
+  uint64_t admitted_ = 0;
 };
 
 TEST_F(DeepStore, ReadsNoHolderForANewKeyAndOneForAColdRow) {
@@ -192,6 +203,25 @@ TEST_F(DeepStore, IsNotMisledByAnotherTableOfTheSameNameAndSize) {
   Restart();
   AwaitWarm();
   ReadsToLookUp(true);
+}
+
+TEST_F(DeepStore, AnHeirServesWhileItsFillWaitsAndPaysOnlyForWhatItLacks) {
+  Fill("a");
+  Restart();
+  AwaitWarm();
+  EXPECT_EQ(admitted_, 0);
+
+  engine_.reset();
+  cache_->Tidy(0, {});
+  holds_fill_ = true;
+  Restart();
+  EXPECT_GT(ReadsToLookUp(true), 0);
+  EXPECT_FALSE(IsWarm());
+  EXPECT_TRUE(CachedFiles().empty());
+  holds_fill_ = false;
+  AwaitWarm();
+  const auto cached = static_cast<double>(cache_->Tidy(kGiB, {}));
+  EXPECT_NEAR(admitted_, cached, cached / 5);
 }
 
 TEST_F(DeepStore, IsWarmedBeforeItOpens) {

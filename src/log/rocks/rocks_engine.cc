@@ -20,6 +20,7 @@ struct RocksNode {
   size_t part_bytes = 0;
   double merge_ratio = 0;
   std::shared_ptr<LocalCache> local_cache;
+  AdmitFill admit_fill;
   std::shared_ptr<Mutex> decoding = std::make_shared<Mutex>();
   std::shared_ptr<ReadHelpers> read_helpers =
       std::make_shared<ReadHelpers>(CacheOf(database_options));
@@ -118,7 +119,9 @@ class RocksEngine final : public Engine {
 
   Task<> Open(FileStore& files) {
     StoredFiles stored = co_await ListStoredFiles(files, node_->local_cache);
-    if (node_->local_cache) keeper_.emplace(files, bridge_, stored.tables, *node_->decoding);
+    if (node_->local_cache) {
+      keeper_.emplace(files, bridge_, stored.tables, *node_->decoding, node_->admit_fill);
+    }
     writable_ = stored.writable;
     applied_ =
         co_await BlockingOnTables([database = database_, stored = std::move(stored)]() mutable {
@@ -431,6 +434,7 @@ RocksEngineFactory::RocksEngineFactory(RocksOptions options)
       .part_bytes = std::clamp(options.memory_bytes / 24, 2 * kMiB, kMaxTableExtentBytes),
       .merge_ratio = options.merge_ratio,
       .local_cache = std::move(options.local_cache),
+      .admit_fill = std::move(options.admit_fill),
   });
 }
 
@@ -458,7 +462,7 @@ Task<> RocksEngineFactory::Warm(FileStore& files) {
   const std::unique_ptr<FileBridge, decltype([](FileBridge* open) { open->Close(); })> closing(
       bridge.get());
   const StoredFiles stored = co_await ListStoredFiles(files, node_->local_cache);
-  co_await FetchTails(bridge, stored.tables);
+  co_await FetchTails(bridge, stored.tables, node_->admit_fill);
 }
 
 }  // namespace harbor

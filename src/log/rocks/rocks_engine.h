@@ -20,6 +20,8 @@ struct RocksOptions {
   double merge_ratio = 5.5;
   // Where filters, indexes and hot lost ranges are kept. Without it, all are read from holders.
   std::shared_ptr<LocalCache> local_cache;
+  // Awaited before that many bytes of filters and indexes are fetched for an inherited table.
+  std::function<Task<>(uint64_t)> admit_fill = [](uint64_t) -> Task<> { co_return; };
 };
 
 struct RocksNode;

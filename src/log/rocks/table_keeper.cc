@@ -25,34 +25,45 @@ std::vector<std::shared_ptr<LocalTable>> WithoutTails(const LocalTables& tables)
   return all;
 }
 
+Task<Done> FetchInTurn(std::shared_ptr<FileBridge> bridge, std::shared_ptr<LocalTable> table,
+                       const AdmitFill& admit) {
+  const std::optional<TableEnd> end = table->KnownEnd();
+  if (!end || !table->WantsTail()) co_return {};
+  co_await admit(table->size() - end->tail_offset);
+  co_await BlockingOnTables([=] { table->FetchTail(*bridge, Priority::kCompaction); });
+  co_return {};
+}
+
 }  // namespace
 
-Task<bool> FetchTails(std::shared_ptr<FileBridge> bridge, std::shared_ptr<LocalTables> tables) {
+Task<bool> FetchTails(std::shared_ptr<FileBridge> bridge, std::shared_ptr<LocalTables> tables,
+                      AdmitFill admit) {
   // Finding all first keeps a fetch from displacing a tail that is here, as if nobody wanted it.
-  for (const auto step : {&LocalTable::FindTail, &LocalTable::FetchTail}) {
-    const std::vector<std::shared_ptr<LocalTable>> wanting = WithoutTails(*tables);
-    co_await ForEach<Done>(wanting.size(), kTailsAtOnce, [&](size_t i) {
-      return BlockingOnTables([=, table = wanting[i]] {
-        (*table.*step)(*bridge, Priority::kFlush);
-        return Done{};
-      });
+  std::vector<std::shared_ptr<LocalTable>> wanting = WithoutTails(*tables);
+  co_await ForEach<Done>(wanting.size(), kTailsAtOnce, [&](size_t i) {
+    return BlockingOnTables([bridge, table = wanting[i]] {
+      table->FindTail(*bridge, Priority::kFlush);
+      return Done{};
     });
-  }
+  });
+  wanting = WithoutTails(*tables);
+  co_await ForEach<Done>(wanting.size(), kTailsAtOnce,
+                         [&](size_t i) { return FetchInTurn(bridge, wanting[i], admit); });
   const bool has_all = WithoutTails(*tables).empty();
   co_return has_all;
 }
 
 TableKeeper::TableKeeper(FileStore& files, std::shared_ptr<FileBridge> bridge,
-                         std::shared_ptr<LocalTables> tables, Mutex& decoding)
+                         std::shared_ptr<LocalTables> tables, Mutex& decoding, AdmitFill admit)
     : files_(files), bridge_(std::move(bridge)), tables_(std::move(tables)), decoding_(decoding) {
   bridge_->on_client_read = std::bind_front(&TableKeeper::NoteRead, this);
-  scope_.Spawn(KeepTails());
+  scope_.Spawn(KeepTails(std::move(admit)));
   scope_.Spawn(KeepStandIns());
 }
 
-Task<> TableKeeper::KeepTails() {
+Task<> TableKeeper::KeepTails(AdmitFill admit) {
   while (true) {
-    const bool all_here = co_await FetchTails(bridge_, tables_);
+    const bool all_here = co_await FetchTails(bridge_, tables_, admit);
     co_await Sleep(all_here ? kLookInterval : kRetryInterval);
   }
 }

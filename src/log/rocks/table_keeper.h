@@ -7,8 +7,12 @@
 
 namespace harbor {
 
+// Returns when that many bytes of tails may be fetched.
+using AdmitFill = std::function<Task<>(uint64_t)>;
+
 // Brings the tails that are not on this node's disk there, newest first. Yields whether all are.
-Task<bool> FetchTails(std::shared_ptr<FileBridge> bridge, std::shared_ptr<LocalTables> tables);
+Task<bool> FetchTails(std::shared_ptr<FileBridge> bridge, std::shared_ptr<LocalTables> tables,
+                      AdmitFill admit);
 
 // Decides what of an engine's tables is on this node's disk: every tail, and a stand-in for each
 // lost range that clients keep reading. For the loop.
@@ -16,11 +20,11 @@ class TableKeeper {
  public:
   // A node's keepers take turns at `decoding`, since a decode holds ten times its size.
   TableKeeper(FileStore& files, std::shared_ptr<FileBridge> bridge,
-              std::shared_ptr<LocalTables> tables, Mutex& decoding);
+              std::shared_ptr<LocalTables> tables, Mutex& decoding, AdmitFill admit);
   ~TableKeeper() { bridge_->on_client_read = nullptr; }
 
  private:
-  Task<> KeepTails();
+  Task<> KeepTails(AdmitFill admit);
   void NoteRead(const FileRange& read);
   Task<> KeepStandIns();
   Task<> FetchStandIn(FileRange lost);

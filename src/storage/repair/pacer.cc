@@ -12,8 +12,6 @@ constexpr int kSamplesPerStep = 10;
 constexpr double kBusySlots = 3;
 constexpr double kIdleSlots = 5;
 constexpr size_t kMaxRebuilds = 32;
-// Times the floor. By default that rebuilds 8 TB on 200 nodes in a little over two hours.
-constexpr double kUsualRate = 3;
 constexpr double kMaxExtraShare = 2.5;
 constexpr double kBacklogWeight = 0.3;  // Of each worker's report.
 constexpr Duration kBusyFor = 2s;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "cluster/members/placement/former_owners.h"
 #include "cluster/members/placement/placement.h"
 
 namespace harbor {
@@ -29,7 +30,8 @@ class Planning : public testing::Test {
       const Move next = PlanMoves(view_, balance).at(0);
       EXPECT_EQ(std::tie(next.log, next.from, next.to),
                 std::tie(plan[i].log, plan[i].from, plan[i].to));
-      view_.Merge({OwnerKey(next.log), PackMeta(Owner{next.to}), ++revision_});
+      view_.Merge(
+          {OwnerKey(next.log), PackMeta(NextOwner(view_, next.log, next.to, {}, 0)), ++revision_});
     }
     EXPECT_TRUE(PlanMoves(view_, balance).empty());
     return plan;
@@ -56,6 +58,27 @@ TEST_F(Planning, EmptiesASlowNodeUntilTooFewOthersAreLeft) {
   member("b").up = member("c").up = false;
   CarryOut(false);
   EXPECT_EQ(LogsOf("a"), 12);
+}
+
+TEST_F(Planning, NodesThatReturnGetTheLogsWhoseFiltersTheyHave) {
+  view_.settings.level = FormatLevel::kContinuity;
+  view_.settings.logs = 36;
+  for (int number = 3; number < 18; ++number) {
+    Join(std::to_string(number));
+  }
+  const std::vector<Move> first = CarryOut(false);
+  for (const std::vector<std::string>& names :
+       {std::vector<std::string>{"a"}, {"7"}, {"b", "c", "12"}, {"a", "3", "4", "5"}}) {
+    for (const bool up : {false, true}) {
+      for (const std::string& name : names) {
+        member(name).up = up;
+      }
+      EXPECT_EQ(CarryOut(true).size(), 2 * names.size());
+    }
+    for (const Move& home : first) {
+      EXPECT_EQ(view_.OwnerOf(home.log).node, home.to) << "log " << Raw(home.log);
+    }
+  }
 }
 
 TEST_F(Planning, ANodeThatWarmsUpKeepsItsLogsAndGetsNoMore) {

@@ -46,7 +46,7 @@ Strains::Strain Strains::Share::With(int64_t more) const {
 }
 
 Strains::Strains(const View& view, const FitOwners& fit, const LoadMap& map)
-    : map_(map), is_measured_(map.weights.size() == view.log_count()) {
+    : view_(view), map_(map), is_measured_(map.weights.size() == view.log_count()) {
   const auto mean = static_cast<uint32_t>(MeanMillicores(map));
   for (const NodeId id : fit.nodes()) {
     const auto found = map.nodes.find(id);
@@ -152,14 +152,17 @@ Strains::Node& Strains::BestHeir(int64_t weight) const {
   return *best;
 }
 
+bool Strains::IsLightestOnItsMachine(const Node& node) {
+  return node.own.With(kUsual) == std::get<0>(*node.machine->nodes.begin());
+}
+
 // The walk is long only while few nodes qualify, and then few logs are left to give.
 Strains::Node& Strains::NearestHeir(int64_t weight, NodeId last_owner, Strain worst) const {
   const auto first = std::ranges::lower_bound(ring_, RingPlace(last_owner), {},
                                               [](const auto& place) { return place.first; });
   for (size_t step = 0; step < ring_.size(); ++step) {
     Node& node = *ring_[(first - ring_.begin() + step) % ring_.size()].second;
-    const bool is_lightest = node.own.With(kUsual) == std::get<0>(*node.machine->nodes.begin());
-    if (is_lightest && RankAsHeir(node, weight) <= worst) return node;
+    if (IsLightestOnItsMachine(node) && RankAsHeir(node, weight) <= worst) return node;
   }
   return BestHeir(weight);
 }
@@ -191,9 +194,38 @@ std::optional<Move> Strains::Relieve(Machine& machine, Strain mean) {
   for (const auto [rank, id, node] :
        machine.nodes | std::views::reverse | std::views::take(kMostCompared)) {
     if (StrainOf(*node, 0) < mean) break;
+    if (const std::optional<Move> move = MoveBack(*node, mean)) return move;
     if (const std::optional<Move> move = MoveOff(*node)) return move;
   }
   return MoveWithin(machine);
+}
+
+// A former owner on another machine still has the log's filters and indexes on its disk, which any
+// other heir would have to fetch. So the latest is preferred, if it is below its share, or about as
+// light as any node.
+std::optional<Move> Strains::MoveBack(Node& donor, Strain mean) {
+  std::optional<std::tuple<MetaStore::Revision, size_t, NodeId>> latest;
+  for (size_t place = 0; place < donor.logs.size(); ++place) {
+    const LogId log = donor.logs[place];
+    const Owner owner = view_.OwnerOf(log);
+    const int64_t weight = WeightOf(log);
+    if (!owner.former || !IsWorthMoving(weight, donor)) continue;
+    for (const auto& [id, left_at] : owner.former->left_at) {
+      const auto former = nodes_.find(id);
+      if (former == nodes_.end() || former->second.machine == donor.machine) continue;
+      const Node& heir = former->second;
+      const Strain after = RankAsHeir(heir, weight);
+      const bool has_room =
+          after <= WithMargin(mean) || (IsLightestOnItsMachine(heir) &&
+                                        after <= WithMargin(RankAsHeir(BestHeir(weight), weight)));
+      if (!has_room || WithMargin(after) >= StrainOf(donor, 0)) continue;
+      const std::tuple found(left_at != 0 ? left_at : view_.RevisionOf(OwnerKey(log)), place, id);
+      if (!latest || found > *latest) latest = found;
+    }
+  }
+  if (!latest) return std::nullopt;
+  const auto [left_at, place, heir] = *latest;
+  return Transfer(donor, place, nodes_.at(heir));
 }
 
 // Of the logs that another machine could take, the one that leaves the two least strained.

@@ -14,7 +14,7 @@ namespace harbor {
 
 class Strains {
  public:
-  // No node has a log yet. Some node must be fit, and `map` must outlive it.
+  // No node has a log yet. Some node must be fit, and `view` and `map` must outlive it.
   Strains(const View& view, const FitOwners& fit, const LoadMap& map);
 
   // Does nothing if the node is not fit.
@@ -62,6 +62,7 @@ class Strains {
   uint64_t UsableOn(const Machine& machine) const;
   void AddFixedLoads(const View& view);
   static Strain StrainOf(const Node& node, int64_t more);
+  static bool IsLightestOnItsMachine(const Node& node);
   Strain RankAsHeir(const Node& node, int64_t weight) const;
   Strain WithMargin(Strain strain) const;
 
@@ -72,10 +73,12 @@ class Strains {
   Node& NearestHeir(int64_t weight, NodeId last_owner, Strain worst) const;
   std::optional<Move> Relieve(Machine& machine, Strain mean);
   std::optional<Move> MoveWithin(Machine& machine);
+  std::optional<Move> MoveBack(Node& donor, Strain mean);
   std::optional<Move> MoveOff(Node& donor);
   bool IsWorthMoving(int64_t weight, const Node& donor) const;
   Move Transfer(Node& donor, size_t place, Node& heir);
 
+  const View& view_;
   const LoadMap& map_;
   const bool is_measured_;
   std::map<NodeId, Node> nodes_;
