@@ -1,7 +1,6 @@
 import collections
 import os
 import re
-import time
 from pathlib import Path
 
 from harness import wait_until
@@ -9,7 +8,7 @@ from harness import wait_until
 DATA_BYTES = int(float(os.environ.get("HARBOR_OVERHEAD_BYTES", "2e9")))
 VALUE_BYTES = 50_000
 BATCH = 200
-MOST_CHECKPOINTS = 12
+RESERVE_FILE_BYTES = 384 * 2**20
 
 
 def checkpoint_and_trim(pair):
@@ -22,18 +21,12 @@ def checkpoint_and_trim(pair):
     pair.run("dr", "checkpoint")
 
 
-def ratio_at_rest(pair):
-    """Of DR's bytes outside history to the data. A compaction that ends after a checkpoint leaves
-    its inputs until the next, so it takes more checkpoints while the ratio is too high."""
-    def ratio():
-        return (pair.disk_bytes("dr") - pair.status("dr")["history"]["disk_bytes"]) / DATA_BYTES
-
-    for _ in range(MOST_CHECKPOINTS):
-        if (found := ratio()) <= 1.5:
-            break
-        time.sleep(5)
-        checkpoint_and_trim(pair)
-    return found
+def reserve_bytes(pair):
+    """A node that stores over 512 MiB, as history may make it, holds free space in a file."""
+    files = [Path(node["data_dir"], "reserve") for node in pair.processes("dr", "node")]
+    sizes = [file.stat().st_size for file in files if file.exists()]
+    assert max(sizes, default=0) <= RESERVE_FILE_BYTES
+    return sum(sizes)
 
 
 def test_dr_holds_incompressible_data_once_at_no_more_than_one_and_a_half_times(start_pair):
@@ -50,12 +43,14 @@ def test_dr_holds_incompressible_data_once_at_no_more_than_one_and_a_half_times(
         samples.update([values.popitem()])
     pair.wait_mirrored()
     checkpoint_and_trim(pair)
-    assert 1.4 <= ratio_at_rest(pair) <= 1.5
+    for_history = pair.status("dr")["history"]["disk_bytes"] + reserve_bytes(pair)
+    assert 1.4 <= (pair.disk_bytes("dr") - for_history) / DATA_BYTES <= 1.5
     pair.run("dr", "history", "set", "--keep", "0")
     wait_until(lambda: pair.status("dr")["history"]["disk_bytes"] == 0, "the history to go")
+    wait_until(lambda: reserve_bytes(pair) == 0, "the reserve's files to go with it")
     pair.run("dr", "checkpoint")
 
-    ratio = ratio_at_rest(pair)
+    ratio = pair.disk_bytes("dr") / DATA_BYTES
     print(f"DR holds {ratio:.3f} times the data")
     assert 1.4 <= ratio <= 1.5
     pair.assert_holds("dr", samples)
