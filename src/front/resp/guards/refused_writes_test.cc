@@ -289,6 +289,17 @@ TEST_F(AnnouncedWrite, HoldsUpNoOtherKeyAndNoneForLongIfItNeverComes) {
   EXPECT_EQ(OnceConfirmed(), ":1");
 }
 
+TEST_F(AnnouncedWrite, IsRedirectedThoughItsClientKeepsSending) {
+  Caller& caller = Connect();
+  for (int write = 0; write < 15; ++write) {
+    caller.Send(fmt::format("INCR {{b}}{}", write));
+  }
+  // Only the first has been announced.
+  EXPECT_THAT(caller.Replies(), testing::MatchesRegex("-MOVED [^ ]+ [^ ]+"));
+  world.RunFor(10ms);
+  EXPECT_THAT(caller.Replies(), HasSubstr("-MOVED"));
+}
+
 // In both, the caller has not awaited its write, and the library has yet to send it again.
 using StatedLimit = SessionTest;
 

@@ -97,9 +97,13 @@ void Session::Feed(BytesView bytes, Instant kept_until) {
 }
 
 Bytes Session::TakeOutput() {
-  if (is_announcing_) return {};
-  sending_bytes_ = output_.size();
-  return std::exchange(output_, {});
+  const size_t announced = std::exchange(announced_bytes_, 0);
+  sending_bytes_ = is_announcing_ ? announced : output_.size();
+  if (!is_announcing_) return std::exchange(output_, {});
+  // A client goes on sending until it hears of the move, so announcements may never pause.
+  Bytes taken = output_.substr(0, announced);
+  output_.erase(0, announced);
+  return taken;
 }
 
 void Session::OutputSent() {
@@ -138,6 +142,7 @@ Task<> Session::AnnounceRedirected() {
     co_await node_.expected_writes.Announce(std::exchange(redirected_, {}));
   }
   is_announcing_ = false;
+  announced_bytes_ = output_.size();
   wake_();
 }
 

@@ -106,6 +106,7 @@ class Session {
   // No reply leaves until their owners have been told. See ExpectedWrites.
   std::map<NodeId, std::vector<uint64_t>> redirected_;
   bool is_announcing_ = false;
+  size_t announced_bytes_ = 0;  // Of `output_`. They may leave during a later announcement.
   Future<> last_wait_;
   Scope scope_;
 };
