@@ -773,6 +773,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 
 ## Fixed since 0.4.1
 
+- [A standby with room for its data stalled, or stopped, while it caught up](full-standby-waits-for-its-own-entries.md)
 - [The test of overhead counted the reserve's file as data](overhead-test-counts-the-reserve.md)
 - [A standby's earlier change brought a removed user back](earlier-change-undoes-a-removal.md)
 - [`SCAN` missed the keys of a node whose address another had taken](scan-misses-a-node-whose-address-was-taken.md)

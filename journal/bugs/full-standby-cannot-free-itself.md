@@ -7,7 +7,7 @@
 **Cause** A full standby refused every batch, whatever it held. It trimmed past the time when all logs were complete, since it could otherwise [never take the entries that move it](../going-back.md#a-checkpoint-on-a-standby), and did so even with its source gone.
 
 **Fix** It now takes what a full primary takes, from the same part of the reserve: each batch up to its first entry that stores a value. It trims past
-that time only if the time has stood still for 15 s while a source offers entries.
+that time only if the time has stood still for 15 s while a source offers entries, or [sooner if that makes room](full-standby-waits-for-its-own-entries.md).
 
 Two limits are left. Deletes behind a value that does not fit must wait, since readers see a prefix. And where the old entries take up the room that a
 live source needs, one of the two must give way. Keeping them would stop shipping until the primary's disks filled too, to serve a promotion that is

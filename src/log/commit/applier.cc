@@ -5,6 +5,7 @@
 #include "cluster/members/placement/placement.h"
 #include "core/runtime/racers.h"
 #include "log/commit/warm_tails.h"
+#include "log/directory/filling_room.h"
 
 namespace harbor {
 namespace {
@@ -199,12 +200,10 @@ Task<> Applier::CatchUpTo(uint64_t bytes, std::function<void()> if_closed) {
   }
 }
 
-// A backlog could take the whole reserve before all nodes had heard that the disks are full, and
-// then no compaction would fit. So entries slow down as the room goes.
 uint64_t Applier::FillingLimit() const {
   const NodeShare& node = *context_.node;
-  const uint64_t reserve = node.disk_reserve();
-  const uint64_t room = std::max(node.disk_free(), reserve) - reserve / 2;
+  const View& view = context_.cluster.view();
+  const uint64_t room = FillingRoom(node, view, view.log_count());
   // A busy log has more than an equal share, as of the node's memory.
   const size_t busy_logs = context_.options.all_tails_bytes / (context_.TailBytes() + 1) + 1;
   return room / kSecondsOfRoom / std::min(node.logs, busy_logs);

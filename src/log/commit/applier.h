@@ -46,6 +46,8 @@ class Applier {
   Task<> CatchUpTo(uint64_t bytes, std::function<void()> if_closed = {});
   // A standby calls this before it takes more entries.
   Task<> AwaitSmallBacklog();
+  // That holds it to so many bytes of entries a second, since its disks may be about to fill.
+  uint64_t FillingLimit() const;
   // Waits a few seconds at most. Meanwhile this log's tables are not paced.
   Task<> AwaitRoomForLargeRun();
   // Waits until all is applied, and then has the log drop what exceeds its share of memory. Yields
@@ -75,7 +77,6 @@ class Applier {
   Task<> CloseOnceStuck();
   uint64_t TablePace(Priority priority) const;
   uint64_t IntakeLimit() const { return engine_ ? engine_->intake_limit() : 0; }
-  uint64_t FillingLimit() const;
   bool HasPatchesPiledUp() const;
   Position Next() const;
   // Runs a call into the engine so that it ends if the engine is closed.

@@ -3,6 +3,7 @@
 #include "cluster/members/placement/placement.h"
 #include "core/runtime/ticks.h"
 #include "log/commit/record_limits.h"
+#include "log/directory/filling_room.h"
 #include "log/directory/loss.h"
 #include "log/landing/voiding.h"
 
@@ -14,6 +15,9 @@ constexpr size_t kMaxRawBytesOfLog = 16 * kMiB;
 // A quiet log stores seldom, so a lander holds more for many of them than for a few busy ones.
 constexpr size_t kRoomPerLog = 512 * kKiB;
 constexpr size_t kMostRoomFactor = 4;
+// What is held is stored again in a second stream, its log and its tables, and a hold lasts half a
+// second.
+constexpr size_t kHoldsInRoom = 16;
 // A takeover reads them all.
 constexpr size_t kUsualSealedExtents = 8;
 // But a stream may be this many times as long as what it holds. To make it shorter, a lander would
@@ -140,6 +144,12 @@ std::optional<Error> Lander::WhyNotTake(const NewPiece& batch) {
   const size_t room = std::clamp(hold_.logs() * kRoomPerLog, least, kMostRoomFactor * least);
   if (hold_.RawBytesOf(log) > kMaxRawBytesOfLog || hold_.bytes() + waiting_bytes_ > room) {
     return Error(Fault::kUnavailable, "the logs' owners are not keeping up");
+  }
+  // A peer's batch then goes to its sink, which is paced by the room.
+  const View& view = context.cluster.view();
+  const uint64_t filling_room = FillingRoom(*context.node, view, view.members.size());
+  if (batch.term != TermId{} && hold_.bytes() + waiting_bytes_ > filling_room / kHoldsInRoom) {
+    return Error(Fault::kUnavailable, "the disks have little room for batches that are not stored");
   }
   return std::nullopt;
 }

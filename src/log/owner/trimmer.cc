@@ -6,6 +6,7 @@
 #include "cluster/members/placement/giving_way.h"
 #include "cluster/members/placement/placement.h"
 #include "log/format/step_back.h"
+#include "log/owner/way_back.h"
 #include "log/takeover/takeover.h"
 
 namespace harbor {
@@ -16,13 +17,9 @@ constexpr Duration kTidyInterval = 1s;
 constexpr Duration kPeerWait = 3s;
 // Between tries to free space in a log that has only had heartbeats since the last.
 constexpr Duration kLongestRest = 10min;
-// The time through which all logs are complete is published at least every 10 s.
-constexpr Duration kStuckCut = 15s;
-// The same time is published twice in this, and lags by less.
+// The time through which all logs are complete is published twice in this, and lags by less.
 constexpr Duration kLongLead = 25s;
 constexpr Duration kRestAfterVainWait = 10min;
-// A live source sends a heartbeat, or tries again, well within this.
-constexpr Duration kSilentSource = 5s;
 
 }  // namespace
 
@@ -61,9 +58,12 @@ Task<> Trimmer::Run() {
   }
 }
 
+WallMs Trimmer::SteadyTimeOf(Applied point) const {
+  return point.time_ms - directory_.state().history.TimesAt(point.position).lead_ms;
+}
+
 void Trimmer::NoteEnd() {
-  const WallMs lead_ms = directory_.state().history.TimesAt(entries_.last()).lead_ms;
-  ends_.emplace_back(Now(), entries_.end().time_ms - lead_ms);
+  ends_.emplace_back(Now(), SteadyTimeOf(entries_.end()));
   while (ends_.size() > 1 && ends_[1].first + kStuckCut <= Now()) {
     ends_.pop_front();
   }
@@ -77,14 +77,32 @@ Duration Trimmer::AgeOf(const Checkpoint& checkpoint) const {
 // otherwise it could never take the entries that move that moment.
 Trimmer::Keep Trimmer::WhatToKeep() {
   const WallMs complete_ms = context_.cluster.view().complete_ms;
-  if (std::exchange(complete_ms_, complete_ms) != complete_ms) cut_moved_at_ = Now();
   RoomFacts facts = RoomOf(context_.cluster.view());
-  facts.holds_up_source =
-      Now() >= cut_moved_at_ + kStuckCut && Now() < batch_offered_at_ + kSilentSource;
-  facts.holds_up_source = facts.holds_up_source && LastingRoomOf(context_.cluster.view()).is_full;
+  const bool has_moved = std::exchange(complete_ms_, complete_ms) != complete_ms;
+  if (has_moved || !facts.is_full) stuck_since_ = Now();
+  if (facts.is_full && LastingRoomOf(context_.cluster.view()).is_full) {
+    facts.holds_up_source =
+        HoldsUpSource({.stuck_since = stuck_since_,
+                       .batch_offered_at = batch_offered_at_,
+                       .cut_is_at_end = complete_ms == SteadyTimeOf(entries_.end()),
+                       .trims_make_room = WouldTrimsMakeRoom()},
+                      Now());
+  }
   const GiveWay step = WhatGivesWay(facts);
   if (step >= GiveWay::kWayBack) return Keep::kForPeers;
   return step >= GiveWay::kAllThatIsSpare ? Keep::kForPromotion : Keep::kForRetention;
+}
+
+// This log stands for all. This node's disk stands for the full ones, which may lack their whole
+// reserve if it is not one.
+bool Trimmer::WouldTrimsMakeRoom() const {
+  const View& view = context_.cluster.view();
+  const uint64_t reserve = context_.node->disk_reserve();
+  const uint64_t free = context_.node->disk_free();
+  const Code code = view.settings.code;
+  const uint64_t bytes = BytesOfWayBack(directory_.state(), applier_.flushed()) * view.log_count();
+  const uint64_t freed = bytes * code.width() / code.k / view.members.size();
+  return freed > (free <= reserve ? reserve - free : reserve);
 }
 
 bool Trimmer::MustAwaitOtherLogs() {
@@ -169,6 +187,10 @@ Task<> Trimmer::FreeSpace() {
   if (!(co_await Try(applier_.Flush())).ok()) co_return;
   // Time for Tidy to checkpoint and then trim, which is often enough and costs far less.
   co_await Sleep(3 * kTidyInterval);
+  // Until then a checkpoint would keep all that is rewritten, and the reserve would go.
+  while (!HasRoom(context_.cluster) && WouldTrimsMakeRoom()) {
+    co_await Sleep(kTidyInterval);
+  }
   if (HasRoom(context_.cluster) || (co_await Try(applier_.Reclaim())).ok()) co_return;
   // The closed engine leaves half-written tables.
   co_await Sleep(kTidyInterval);
@@ -204,7 +226,7 @@ bool Trimmer::PrecedesCut(const Checkpoint& checkpoint) const {
   } else if (LastBreakIn(state.history, state.checkpoints.front().high.position, position) != 0) {
     return false;
   }
-  return checkpoint.high.time_ms - state.history.TimesAt(position).lead_ms < view.complete_ms;
+  return SteadyTimeOf(checkpoint.high) < view.complete_ms;
 }
 
 Task<> Trimmer::Trim(Keep keep) {

@@ -40,9 +40,11 @@ class Trimmer {
   };
 
   Task<> Run();
+  WallMs SteadyTimeOf(Applied point) const;
   void NoteEnd();
   Task<> Tidy();
   Keep WhatToKeep();
+  bool WouldTrimsMakeRoom() const;
   Duration AgeOf(const Checkpoint& checkpoint) const;
   Task<> FlushNowAndThen();
   Task<> FreeSpaceWhileFull();
@@ -71,8 +73,8 @@ class Trimmer {
   Mutex flushing_;
   const Instant started_at_ = Now();
   Instant batch_offered_at_ = Instant::min();
-  WallMs complete_ms_ = 0;  // As last seen in the view.
-  Instant cut_moved_at_ = Now();
+  WallMs complete_ms_ = 0;       // As last seen in the view.
+  Instant stuck_since_ = Now();  // As in WayBackFacts.
   // The time of the log's end at recent moments. The first is older than the view's time of
   // completeness should be.
   std::deque<std::pair<Instant, WallMs>> ends_;

@@ -35,6 +35,18 @@ Task<size_t> CountByRows(Applier& applier, RunPtr run) {
       [run, rows = std::move(rows)] { return CountBeforeNewValue(run->entries, *rows); });
 }
 
+// A batch is paced only once it is committed, and for a second at most. A larger one could take the
+// room that its own flush needs, and then no merge would ever fit.
+RunPtr StartThatFits(RunPtr run, uint64_t room) {
+  if (run->entries.size() <= room) return run;
+  BytesView rest = run->entries;
+  Position last = run->first - 1;
+  while (TakeEntry(rest) && run->entries.size() - rest.size() <= room) {
+    ++last;
+  }
+  return Slice(run, run->first, std::max(last, run->first));
+}
+
 }  // namespace
 
 Sink::Sink(OpenLog& open_log)
@@ -259,6 +271,8 @@ Task<Committer::Part> Sink::AdmitAtEnd(Batch batch) {
     const size_t harmless = co_await CountHarmless(run);
     if (harmless == 0) throw DisksAreFull();
     run = Slice(run, run->first, end + harmless);
+  } else {
+    run = StartThatFits(std::move(run), open_log_.applier.FillingLimit());
   }
   if (run->first != batch.chunk.first || run->last != batch.chunk.last) {
     batch.chunk = CompressedChunk(*run);

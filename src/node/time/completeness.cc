@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "cluster/members/placement/placement.h"
 #include "core/runtime/for_each.h"
 #include "node/messages/log_messages.h"
 #include "node/messages/status_messages.h"
@@ -11,6 +12,7 @@ namespace harbor {
 namespace {
 
 constexpr size_t kLogsAtOnce = 32;
+constexpr Duration kIntervalOnFullDisks = 1s;
 // Logs that are level, and this far from their common stretch, are not about to leave it.
 constexpr int64_t kLongPastMs = 60'000;
 
@@ -98,7 +100,11 @@ Task<> PublishCompletenessOnce(Cluster& cluster) {
 Task<> PublishCompleteness(Cluster& cluster, Duration interval) {
   Rulers passed;
   while (true) {
-    co_await Sleep(interval);
+    // Full disks wait for the trims that it allows.
+    const Instant due = Now() + interval;
+    do {
+      co_await SleepUntil(std::min(due, Now() + kIntervalOnFullDisks));
+    } while (Now() < due && HasRoom(cluster));
     const bool mine = cluster.view().OwnerOf(LogId{0}).node == cluster.self();
     // After a failure the old time stands, and logs merely keep more.
     if (mine && cluster.settings().TakesEntries()) {

@@ -326,6 +326,52 @@ TEST(LevelCatchUp, HoldsNoLogBack) {
   }
 }
 
+// Above their reserve, the disks hold the live data six times, and a quarter of the backlog.
+Duration LongestStallOfACatchUp(uint32_t logs, bool landing) {
+  Plan plan = MakePlan(Topology::kPair, Code{1, 2});
+  plan.logs = logs;
+  plan.sites[1].nodes = 3;
+  plan.sites[1].ships_to.clear();
+  plan.options.open_log.landing = landing;
+  plan.engine.buffer_bytes = 512 * kKiB;
+  plan.engine.part_bytes = 256 * kKiB;
+  Scenario scenario(plan);
+  AwaitMirrored(scenario, scenario.primary());
+  scenario.world().fabric().Cut("primary", "dr");
+  for (int write = 0; write < 600; ++write) {
+    const auto log = static_cast<LogId>(write % logs);
+    Node& owner = *scenario.primary().Owner(log);
+    const auto job = std::make_shared<OverwriteWithNoise>(write, fmt::format("a{}", write % 24));
+    *scenario.Attempt(owner.machine.Call(Submit(owner, job, log)));
+  }
+  for (Node& node : scenario.dr().nodes()) {
+    node.machine.drive().capacity = node.machine.drive().UsedBytes() + 10 * kMiB;
+  }
+  scenario.RunFor(2s);
+  scenario.world().fabric().Heal();
+
+  const Position last = scenario.Status(scenario.primary()).last;
+  Duration longest{};
+  for (auto reached = scenario.Watermark(); reached < last; reached = scenario.Watermark()) {
+    const Duration began = scenario.world().elapsed();
+    if (!scenario.RunUntil([&] { return scenario.Watermark() > reached; }, 1min)) return 1min;
+    longest = std::max(longest, scenario.world().elapsed() - began);
+  }
+  return longest;
+}
+
+TEST(OverwritingCatchUp, DoesNotWaitForATimeThatOnlyItsOwnEntriesCanMove) {
+  EXPECT_LT(LongestStallOfACatchUp(1, /*landing=*/false), 5s);
+}
+
+TEST(OverwritingCatchUp, DoesNotWaitLongForALogThatLacksRoomToo) {
+  EXPECT_LT(LongestStallOfACatchUp(2, /*landing=*/false), 8s);
+}
+
+TEST(OverwritingCatchUp, DoesNotFillTheDisksThroughLanders) {
+  EXPECT_LT(LongestStallOfACatchUp(1, /*landing=*/true), 5s);
+}
+
 // A replay of the log would bring every deleted value too, and fill the disks again.
 bool ReseedCopiesRows(bool trim_first) {
   Plan plan = MakePlan();
