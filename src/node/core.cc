@@ -21,6 +21,7 @@
 #include "node/health/damage_marks.h"
 #include "node/health/health_watch.h"
 #include "node/joining/etcd_witness.h"
+#include "node/joining/key_keeper.h"
 #include "node/joining/membership.h"
 #include "node/joining/recovery_deputy.h"
 #include "node/joining/roster.h"
@@ -28,6 +29,7 @@
 #include "node/load/load_reading.h"
 #include "node/requests/log_requests.h"
 #include "node/requests/primary_search.h"
+#include "node/requests/rewriting.h"
 #include "node/time/clock_keeper.h"
 #include "node/time/completeness.h"
 #include "node/users/user_keeper.h"
@@ -46,7 +48,7 @@ class RunningCore final : public Core {
       : surroundings_(std::move(surroundings)),
         options_(std::move(options)),
         network_(surroundings_.network, cluster_),
-        cluster_(network_, surroundings_.meta, options_.self.id(), {}),
+        cluster_(network_, surroundings_.meta, options_.self.id(), {}, surroundings_.keys),
         uplink_(cluster_, options_.listed_nodes, options_.relays),
         relay_(cluster_, uplink_, server_),
         follower_(cluster_, uplink_),
@@ -114,6 +116,8 @@ class RunningCore final : public Core {
     server_.Handle<GetLevels>([this](GetLevels) { return Ready(LevelsOf(cluster_.view())); });
     network_.HandleForwarding(server_);
     ServeLogRequests(server_, cluster_, *host_);
+    ServeRewriting(server_, *host_);
+    ServeKeyReloads(server_, cluster_.stripe_keys());
     primary_search_.emplace(cluster_, server_, [this] { return Source(); });
     fencing_.emplace(cluster_, server_, surroundings_.promote);
     users_.emplace(cluster_, server_);
@@ -180,7 +184,7 @@ class RunningCore final : public Core {
   Task<> RunUntilDismissed() {
     Result<> ended = co_await Try(FirstOf(
         membership_->UntilOutgrown(), membership_->UntilSuperseded(), membership_->KeepIdentity(),
-        membership_->WatchAbsentFounders(), roster_.Run(), Run()));
+        membership_->WatchAbsentFounders(), UntilKeyIsMissing(cluster_), roster_.Run(), Run()));
     surroundings_.network.Serve(nullptr);
     dismissed_.Set(std::move(ended));
   }

@@ -36,6 +36,8 @@ struct Surroundings {
   std::function<CpuPower()> measure_power;
   // See FailoverKeeper.
   PromoteUnattended promote;
+  // This process's own, already loaded.
+  StripeKeys keys;
 };
 
 // A whole node but for its client and HTTP ports. Destroying it is a crash.

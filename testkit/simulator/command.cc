@@ -10,7 +10,9 @@ class Command::Connection final : public Network, public MetaStore {
   Connection(Command& command, Site& site)
       : console(site.name(), *this, *this, CommandCeiling(site)),
         command_(command),
-        machine_(site.admin()) {}
+        machine_(site.admin()) {
+    console.SetKeys(KeysOfCommand(site));
+  }
 
   Future<Bytes> Send(const Callee& to, std::string_view method, Bytes body,
                      CallOptions options) override {

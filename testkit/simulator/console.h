@@ -15,11 +15,16 @@ inline FormatLevel CommandCeiling(Site& site) {
   return std::ranges::any_of(site.nodes(), is_old) ? kFloor : FormatLevel::kNewest;
 }
 
+// As a command that is run now would load them.
+StripeKeys KeysOfCommand(Site& site);
+
 // A command's way into a simulated site.
 struct Console : harbor::Site {
   explicit Console(simulate::Site& site)
       : harbor::Site(site.name(), site.admin().network(), site.admin().meta(),
-                     CommandCeiling(site)) {}
+                     CommandCeiling(site)) {
+    SetKeys(KeysOfCommand(site));
+  }
 };
 
 }  // namespace harbor::simulate

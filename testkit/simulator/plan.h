@@ -42,6 +42,7 @@ struct Plan {
   int cpu_percent = 0;          // Of a core, which each node seems to use.
   bool places_by_load = false;  // Each machine then seems to have one core.
   bool drills = false;          // Whether branches are made and dropped beside the story.
+  bool encrypted = false;       // Whether each site has a ring of keys from its start.
   FormatLevel ceiling = FormatLevel::kNewest;  // Of the nodes at first, and so the sites' level.
 
   LogMap log_map() const { return {logs, splits}; }

@@ -3,6 +3,7 @@
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/spdlog.h>
 
+#include "testkit/simulator/key_rotations.h"
 #include "testkit/simulator/rivalry.h"
 #include "testkit/simulator/story.h"
 #include "testkit/simulator/stream_story.h"
@@ -26,7 +27,14 @@ class TimeAndNode final : public spdlog::custom_flag_formatter {
   }
 };
 
+// By a generator of its own, so that all else that the seed draws is the same either way.
+Plan EncryptedByHalf(Plan plan, uint64_t seed) {
+  plan.encrypted = sim::Rng(Mix(Mix(seed))).Chance(0.5) && plan.ceiling >= FormatLevel::kContinuity;
+  return plan;
+}
+
 void LogPlan(const Plan& plan) {
+  if (plan.encrypted) spdlog::info("the sites are encrypted");
   spdlog::info("a lone batch on 3x {}",
                plan.options.open_log.lands_alone ? "lands" : "does not land");
   for (const SitePlan& site : plan.sites) {
@@ -52,7 +60,7 @@ RunSummary TellStreamStory(uint64_t seed) {
   sim::Rng rng(~seed);
   // A scenario sets the log's level for directed tests.
   const spdlog::level::level_enum level = spdlog::get_level();
-  Scenario scenario(StreamStory::DrawPlan(rng), seed);
+  Scenario scenario(EncryptedByHalf(StreamStory::DrawPlan(rng), seed), seed);
   spdlog::set_level(level);
   LogPlan(scenario.plan());
   StreamStory(scenario).Tell();
@@ -61,7 +69,7 @@ RunSummary TellStreamStory(uint64_t seed) {
 
 RunSummary TellWitnessStory(uint64_t seed) {
   sim::Rng rng(Mix(seed));
-  Deployment deployment(seed, DrawPlanForWitness(rng));
+  Deployment deployment(seed, EncryptedByHalf(DrawPlanForWitness(rng), seed));
   LogPlan(deployment.plan());
   rng.Chance(0.5) ? TellStoryBesideWitness(deployment) : TellFailoverStory(deployment);
   return SummaryOf(deployment);
@@ -94,13 +102,15 @@ RunSummary TellMainStory(uint64_t seed) {
   // By a generator of its own, so that all else that the seed draws is the same either way.
   plan.options.open_log.lands_alone = sim::Rng(Mix(seed)).Chance(0.5);
   if (upgrades) plan.ceiling = kLevelBelow;
-  Deployment deployment(seed, std::move(plan));
+  Deployment deployment(seed, EncryptedByHalf(std::move(plan), seed));
   LogPlan(deployment.plan());
   if (rivalry) {
     Rivalry(deployment, /*with_faults=*/true).Tell(*rivalry);
   } else if (loses_too_many) {
     Story(deployment).LoseTooManyDisks();
   } else {
+    std::optional<KeyRotations> rotations;
+    if (seed % 3 == 2) rotations.emplace(deployment);
     if (upgrades) {
       Story(deployment).TellWithUpgrade();
     } else {

@@ -7,6 +7,7 @@
 #include "cluster/members/placement/landing_streams.h"
 #include "core/runtime/promise.h"
 #include "testkit/simulator/deployment.h"
+#include "testkit/simulator/site_keys.h"
 #include "testkit/simulator/watched_engines.h"
 
 namespace harbor::simulate {
@@ -37,7 +38,9 @@ std::shared_ptr<ServedLog> Node::Find(LogId log) const {
 Site::Site(Deployment& deployment, SitePlan plan)
     : deployment_(deployment),
       plan_(std::move(plan)),
-      admin_(deployment.world().AddMachine(name() + "-admin", name())) {
+      admin_(deployment.world().AddMachine(name() + "-admin", name())),
+      keys_(std::make_shared<SiteKeys>(name())) {
+  if (deployment.plan().encrypted) keys_->Add();
   for (const LogId log : deployment.logs()) {
     const auto timeline = deployment.sites().empty()
                               ? std::make_shared<Timeline>()
@@ -269,8 +272,8 @@ Task<> Site::ServeAs(Node& node) {
     return Now().time_since_epoch() * deployment_.plan().cpu_percent / 100;
   };
   const auto recover = [this, &node](std::vector<Member> listed) {
-    return RecoverAsDeputy(node.machine.network(), node.machine.meta(), OptionsFor(node).initial,
-                           std::move(listed));
+    return RecoverAsDeputy(node.machine.network(), node.machine.meta(), keys_->Load(node.name()),
+                           OptionsFor(node).initial, std::move(listed));
   };
   std::function<CpuPower()> measure_power;
   if (deployment_.plan().places_by_load) {
@@ -280,7 +283,8 @@ Task<> Site::ServeAs(Node& node) {
       {machine.network(), machine.disk(), machine.meta(), engines, cpu_time,
        [this] { return backlog_bytes; }, MeasureSimulatedSpeed, [this] { return core_wait; },
        [] { return Duration{}; }, [] { return std::nullopt; }, recover,
-       [&node] { return node.is_synchronized; }, measure_power, PromoteAsDeputy},
+       [&node] { return node.is_synchronized; }, measure_power, PromoteAsDeputy,
+       keys_->Load(node.name())},
       OptionsFor(node));
   node.core = &machine.Own(std::move(core));
   const std::unique_ptr<Node, void (*)(Node*)> forget(&node, [](Node* it) { it->core = nullptr; });

@@ -8,6 +8,7 @@
 namespace harbor::simulate {
 
 class Deployment;
+class SiteKeys;
 
 // A machine that runs Core.
 struct Node {
@@ -46,6 +47,7 @@ class Site {
   const std::map<LogId, Ledger>& branch_ledgers() const { return branch_ledgers_; }
   void AddBranchLedger(LogId log, Position fork);
   sim::Etcd& etcd();
+  SiteKeys& keys() { return *keys_; }
   // Where an operator's commands run.
   sim::Machine& admin() { return admin_; }
 
@@ -130,6 +132,7 @@ class Site {
   Deployment& deployment_;
   SitePlan plan_;
   sim::Machine& admin_;
+  std::shared_ptr<SiteKeys> keys_;
   std::deque<Node> nodes_;
   std::deque<Node> twins_;
   std::deque<Ledger> ledgers_;

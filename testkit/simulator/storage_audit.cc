@@ -1,5 +1,6 @@
 #include "testkit/simulator/storage_audit.h"
 
+#include "testkit/simulator/site_keys.h"
 #include "testkit/simulator/synced_blocks.h"
 
 namespace harbor::simulate {
@@ -89,7 +90,7 @@ Task<Copies> ListAll(Site& site, LogId log) {
 
 Task<DirectorySnapshot> ReadDirectory(Site& site, LogId log) {
   const auto pointer = UnpackMeta<Pointer>(site.etcd().Get(PointerKey(log)).value);
-  co_return ReplayDirectory({}, co_await ReadFullWidth(site, pointer.directory));
+  co_return ReplayDirectory(site.keys().all(), co_await ReadFullWidth(site, pointer.directory));
 }
 
 Task<> AuditStorage(Site& site, LogId log) {

@@ -32,20 +32,28 @@ void Store(rocksdb::DB& db, const char* row, const auto& record) {
 
 }  // namespace
 
-Notes::Summary Notes::Peek(const std::filesystem::path& folder) {
+Notes::Summary Notes::Peek(const std::filesystem::path& folder,
+                           const std::optional<CipherKey>& key) {
+  const std::shared_ptr<rocksdb::Env> env = EnvForNotes(folder, key);
+  rocksdb::Options options;
+  options.env = env.get();
   rocksdb::DB* opened = nullptr;
-  if (!rocksdb::DB::OpenForReadOnly({}, folder, &opened).ok()) return {};
+  if (!rocksdb::DB::OpenForReadOnly(options, folder, &opened).ok()) return {};
   const std::unique_ptr<rocksdb::DB> db(opened);
   const auto passes = Load<Passes>(*db, kPassesRow);
   return {Load<SourceRecord>(*db, kSourceRow).lineage, passes.finished == passes.last};
 }
 
-Notes::Notes(const std::filesystem::path& folder) {
+Notes::Notes(const std::filesystem::path& folder, std::optional<CipherKey> key)
+    : key_(std::move(key)), env_(EnvForNotes(folder, key_)) {
   constexpr uint64_t kCacheMiB = 256;
   rocksdb::Options options;
   options.OptimizeForPointLookup(kCacheMiB);
   options.create_if_missing = true;
   options.keep_log_file_num = 1;
+  options.env = env_.get();
+  // RocksDB does not encrypt its own log, which may name keys.
+  if (key_) options.info_log_level = rocksdb::HEADER_LEVEL;
   // Each thread has its own keys, so none need wait for another's writes.
   options.unordered_write = true;
   options.enable_write_thread_adaptive_yield = false;
@@ -66,7 +74,7 @@ Notes::~Notes() { db_->Flush({}).PermitUncheckedError(); }
 
 void Notes::Absorb(const std::filesystem::path& folder) {
   {
-    Notes older(folder);
+    Notes older(folder, key_);
     older.Visit([this](BytesView key, const Note& note) {
       const Change met(key, Note{.after = note.after});
       if (!Get({&met.first, 1})[0]) Put({&met, 1});

@@ -6,6 +6,7 @@
 
 #include "cli/migrate/key_count.h"
 #include "cli/migrate/lineage.h"
+#include "cli/migrate/notes_cipher.h"
 #include "log/collections/whole_key.h"
 
 namespace rocksdb {
@@ -37,11 +38,12 @@ class Notes {
     Lineage lineage;
     bool has_finished = false;
   };
-  // Works while another import has them open. It is empty if they cannot be read.
-  static Summary Peek(const std::filesystem::path& folder);
+  // Works while another import has them open. It is empty if they cannot be read, but for
+  // lack of their key: then these throw kRefused.
+  static Summary Peek(const std::filesystem::path& folder, const std::optional<CipherKey>& key);
 
   // Throws kIo, also if another import has the folder open.
-  explicit Notes(const std::filesystem::path& folder);
+  Notes(const std::filesystem::path& folder, std::optional<CipherKey> key);
   ~Notes();
   // Takes over an older folder of the same source, and deletes it. Its keys count as met, and not
   // as written by this import.
@@ -94,6 +96,8 @@ class Notes {
   // Shows the notes in order, while `visit` yields true.
   void Visit(const std::function<bool(BytesView, const Note&)>& visit);
 
+  const std::optional<CipherKey> key_;
+  const std::shared_ptr<rocksdb::Env> env_;
   std::unique_ptr<rocksdb::DB> db_;
   Passes passes_;
   mutable std::mutex mutex_;  // For the rest.

@@ -58,8 +58,9 @@ enum class Kinship : uint8_t { kUnknown, kLikely, kSame };
 
 // Once an import has succeeded, its keys may be in use. So its notes are then taken only on proof,
 // and neither a fork nor an address is one alone. 0.4.0 noted only the address.
-Kinship Judge(const Folder& folder, const Source& source, const Lineage& ours) {
-  const auto [noted, has_finished] = Notes::Peek(folder.path);
+Kinship Judge(const NotesPlace& place, const Folder& folder, const Source& source,
+              const Lineage& ours) {
+  const auto [noted, has_finished] = Notes::Peek(folder.path, place.key);
   if (noted.HasLeft(ours)) {
     Fail(Fault::kRefused,
          "an earlier run has gone over to a replica that took over from this source. Import from "
@@ -106,8 +107,9 @@ void RequireNoneUnfinished(const fs::path& own, Source& source, Target& target) 
 }
 
 // One scratch server or tunnel may serve several sources in turn.
-void RequireNotAnotherAtItsAddress(const Folder& folder, Source& source, Target& target) {
-  const Lineage noted = Notes::Peek(folder.path).lineage;
+void RequireNotAnotherAtItsAddress(const NotesPlace& place, const Folder& folder, Source& source,
+                                   Target& target) {
+  const Lineage noted = Notes::Peek(folder.path, place.key).lineage;
   const Lineage ids = source.lineage();
   if (ids.SharesAnIdWith(noted) || ids.ForkedFrom(noted)) return;
   if (source.CountKeys().total() == 0 || IsEmpty(target) || FindSharedKey(source, target)) return;
@@ -143,9 +145,9 @@ std::unique_ptr<Notes> OpenNotes(const NotesPlace& place, Source& source, Target
   std::optional<Folder> suspect;
   Kinship suspicion = Kinship::kUnknown;
   for (const Folder& folder : ListFolders(place, target)) {
-    const Kinship kinship = Judge(folder, source, lineage);
+    const Kinship kinship = Judge(place, folder, source, lineage);
     if (kinship == Kinship::kSame) {
-      if (!place.was_named) RequireNotAnotherAtItsAddress(folder, source, target);
+      if (!place.was_named) RequireNotAnotherAtItsAddress(place, folder, source, target);
       ours.push_back(folder.path);
     } else if (!suspect || kinship > suspicion) {
       // A restart after a failover leaves no trace of it, so no folder is beyond suspicion.
@@ -160,7 +162,11 @@ std::unique_ptr<Notes> OpenNotes(const NotesPlace& place, Source& source, Target
     fs::create_directories(ours[0]);
     fs::permissions(ours[0], fs::perms::owner_all);
   }
-  auto notes = std::make_unique<Notes>(ours[0]);
+  if (place.key && FormOfNotes(ours[0], place.key) == NotesForm::kPlain) {
+    Fail(Fault::kRefused, "the notes in {} are not encrypted; add --plain to go on with them",
+         ours[0].string());
+  }
+  auto notes = std::make_unique<Notes>(ours[0], place.key);
   for (const fs::path& older : std::span(ours).subspan(1)) {
     notes->Absorb(older);
   }

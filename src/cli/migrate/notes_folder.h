@@ -17,6 +17,7 @@ struct NotesPlace {
   bool may_be_new = false;  // By the operator's word, no earlier import of this source left keys.
   std::string address;      // Of the source, as the operator gave it.
   uint32_t database = 0;
+  std::optional<CipherKey> key;  // If they are to be encrypted.
 };
 
 // Throws kRefused if there are none, but the target seems to have keys from an earlier run.

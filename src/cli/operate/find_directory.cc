@@ -98,7 +98,7 @@ class Finder {
       return (writer == search_.cluster || writer == ClusterId{}) && is_wanted(remains);
     };
     LatestDirectory latest = co_await FindLatestDirectory(
-        network_, StripeKeys(), copies_.directories, search_.code, is_own_and_wanted);
+        network_, search_.keys, copies_.directories, search_.code, is_own_and_wanted);
     for (const auto& [node, error] : latest.unread) {
       found_.failed.insert(node);
     }

@@ -14,6 +14,7 @@ struct DirectorySearch {
   Code code;
   Epoch epoch{};               // To fence with.
   bool too_many_lost = false;  // More than m disks are empty, so a directory may be gone whole.
+  StripeKeys keys;
 };
 
 // As ListCopies, but waits for a disk that is busy with other listings.

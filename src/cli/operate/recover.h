@@ -18,7 +18,7 @@ struct Recovery {
 Task<Recovery> Recover(Site& site, Settings initial, std::vector<Member> nodes, bool force);
 
 // For a node that finishes the work of a command that was killed.
-Task<> RecoverAsDeputy(Network& network, MetaStore& meta, Settings initial,
+Task<> RecoverAsDeputy(Network& network, MetaStore& meta, StripeKeys keys, Settings initial,
                        std::vector<Member> nodes);
 
 // Recover's last step: takes effect whole, or throws. There is a pointer for each log, then for

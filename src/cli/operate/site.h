@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/members/records/callee.h"
+#include "core/erasure/stripe_keys.h"
 #include "core/runtime/for_each.h"
 #include "node/messages/log_messages.h"
 #include "node/messages/status_messages.h"
@@ -20,6 +21,9 @@ class Site {
   Network& network() { return network_; }
   MetaStore& meta() { return meta_; }
   FormatLevel ceiling() const { return ceiling_; }  // Of the operator's command.
+  // Only commands that read directories themselves need the cluster's keys.
+  const StripeKeys& keys() const { return keys_; }
+  void SetKeys(StripeKeys keys) { keys_ = std::move(keys); }
   // Empty before the first Refresh. Calls refresh it as they need.
   const View& view() const { return view_; }
   const Settings& settings() const { return view_.settings; }
@@ -101,6 +105,7 @@ class Site {
   Network& network_;
   MetaStore& meta_;
   FormatLevel ceiling_;
+  StripeKeys keys_;
   View view_;
   Instant view_read_at_ = Instant::min();
   Mutex refreshing_;

@@ -3,12 +3,14 @@
 
 #include "cli/backup/agent.h"
 #include "cli/backup/check.h"
+#include "cli/backup/encrypted_store.h"
 #include "cli/backup/lost_rounds.h"
 #include "cli/backup/prune.h"
 #include "cli/backup/restore.h"
 #include "cli/objects/folder_store.h"
 #include "cli/objects/s3_store.h"
 #include "cli/verbs/admin.h"
+#include "cli/verbs/archive_key.h"
 #include "cli/verbs/filtered_copy.h"
 #include "cli/verbs/past_time.h"
 #include "cli/verbs/verb.h"
@@ -148,6 +150,15 @@ class BackupVerb : public Verb {
         ->type_name("RANGE");
   }
 
+  // For a verb that has declared the archive key for reading.
+  std::unique_ptr<ObjectStore> OpenToRead(
+      const std::optional<std::string>& config_path = {}) const {
+    std::unique_ptr<ObjectStore> store = OpenStore();
+    const auto config = config_path ? std::optional(LoadConfig(*config_path)) : std::nullopt;
+    const auto read_key = [key = key_, config] { return key.ToRead(config ? &*config : nullptr); };
+    return MainLoop().Run(OpenBackup(std::move(store), read_key));
+  }
+
   std::unique_ptr<ObjectStore> OpenStore() const {
     if (url_.starts_with("s3://")) {
       if (!credentials_) Fail(Fault::kInvalid, "{} needs --credentials FILE", url_);
@@ -170,6 +181,7 @@ class BackupVerb : public Verb {
   bool json() const { return json_; }
   std::optional<LogRange> logs() const { return ParseLogs(logs_); }
   Transfer& progress() { return progress_; }
+  ArchiveKey& archive_key() { return key_; }
 
  private:
   template <class T>
@@ -195,6 +207,7 @@ class BackupVerb : public Verb {
   std::optional<std::string> logs_;
   bool json_ = false;
   Transfer progress_;
+  ArchiveKey key_;
 };
 
 class BackupRun : public BackupVerb {
@@ -202,6 +215,7 @@ class BackupRun : public BackupVerb {
   void Declare(CLI::App& app) override {
     AddConfigOption(app, path_);
     DeclareStore(app, "--to");
+    archive_key().DeclareForWriting(app);
     DeclareLogs(app);
     app.add_flag("--follow", follow_, "Go on storing new entries until stopped");
     app.add_option("--every", every_, "How often to store them; by default 10s for each 128 logs");
@@ -214,9 +228,11 @@ class BackupRun : public BackupVerb {
 
   int Run() override {
     const BackupOptions options = Options();
-    const std::unique_ptr<ObjectStore> store = OpenStore();
+    std::unique_ptr<ObjectStore> store = OpenStore();
     Admin admin(path_);
-    if (follow_) Watch(KeepBackingUp(admin.site(), *store, options, progress()));
+    const std::optional<CipherKey> key = archive_key().ToWrite(admin);
+    store = admin.Run(OpenBackupToWrite(std::move(store), key));
+    if (follow_) Watch(Follow(admin.site(), *store, options, key || archive_key().is_plain()));
     const Overview overview(*store, Watch(BackUp(admin.site(), *store, options, progress())));
     if (json()) {
       Json report = overview.AsJson();
@@ -230,6 +246,22 @@ class BackupRun : public BackupVerb {
   }
 
  private:
+  Task<> Follow(Site& site, ObjectStore& store, BackupOptions options, bool may_be_encrypted) {
+    Task<> following = KeepBackingUp(site, store, options, progress());
+    if (may_be_encrypted) co_return co_await std::move(following);
+    co_await FirstOf(std::move(following), FailOnceEncrypted(site));
+  }
+
+  static Task<> FailOnceEncrypted(Site& site) {
+    while (!site.settings().data_key) {
+      co_await Sleep(5s);
+      std::ignore = co_await Try(site.Refresh());
+    }
+    Fail(Fault::kRefused,
+         "{} is now encrypted, and this backup is not; back up to a new place, or add --plain",
+         site.name());
+  }
+
   BackupOptions Options() const {
     BackupOptions options{.logs = logs(),
                           .bytes_per_second = rate_ ? ParseRate(*rate_) : 0,
@@ -255,10 +287,13 @@ class BackupRun : public BackupVerb {
 
 class BackupList : public BackupVerb {
  public:
-  void Declare(CLI::App& app) override { DeclareStore(app, "url"); }
+  void Declare(CLI::App& app) override {
+    DeclareStore(app, "url");
+    archive_key().DeclareForReading(app);
+  }
 
   int Run() override {
-    const std::unique_ptr<ObjectStore> store = OpenStore();
+    const std::unique_ptr<ObjectStore> store = OpenToRead();
     const Overview overview(*store, Watch(ReadExistingContents(*store)));
     json() ? fmt::print("{}\n", overview.AsJson().dump()) : overview.Print();
     return kExitSuccess;
@@ -269,6 +304,7 @@ class BackupVerify : public BackupVerb {
  public:
   void Declare(CLI::App& app) override {
     DeclareStore(app, "url");
+    archive_key().DeclareForReading(app);
     DeclareLogs(app);
     app.add_option("-c,--config", path_,
                    "The file of the cluster that it is from, which knows how far it had come")
@@ -277,7 +313,7 @@ class BackupVerify : public BackupVerb {
 
   int Run() override {
     const std::optional<LogRange> asked = logs();
-    const std::unique_ptr<ObjectStore> store = OpenStore();
+    const std::unique_ptr<ObjectStore> store = OpenToRead(path_);
     const BackupContents contents = Watch(ReadExistingContents(*store));
     const LogRange range = RangeAmong(asked, contents.source.value().logs);
     std::set<std::string> problems = Watch(VerifyBackup(*store, contents, range, progress()));
@@ -312,6 +348,7 @@ class BackupPrune : public BackupVerb {
  public:
   void Declare(CLI::App& app) override {
     DeclareStore(app, "url");
+    archive_key().DeclareForReading(app);
     app.add_option("--keep", keep_, "How far back from its latest time it must stay restorable")
         ->capture_default_str();
     app.add_flag("--yes", yes_, "Confirm: older times can then no longer be restored");
@@ -319,7 +356,7 @@ class BackupPrune : public BackupVerb {
 
   int Run() override {
     const Duration keep = ParseSpan(keep_);
-    const Pruning pruning = Watch(PruneBackup(*OpenStore(), keep, !yes_, progress()));
+    const Pruning pruning = Watch(PruneBackup(*OpenToRead(), keep, !yes_, progress()));
     const bool has_work = pruning.chains + pruning.objects > 0;
     if (json()) {
       const Json report{{"pruned", yes_ && has_work},
@@ -351,6 +388,7 @@ class BackupRestore : public BackupVerb {
   void Declare(CLI::App& app) override {
     AddConfigOption(app, path_);
     DeclareStore(app, "--from");
+    archive_key().DeclareForReading(app);
     DeclareLogs(app);
     CLI::Option* at =
         app.add_option("--at", at_, "A date or an age, as in history; by default the latest time")
@@ -366,7 +404,7 @@ class BackupRestore : public BackupVerb {
   int Run() override {
     const BackupRestoreOptions options{at_ ? ParsePastTime(*at_) : PastTime{}, ends_, logs(),
                                        unfiltered_, no_loss_};
-    const std::unique_ptr<ObjectStore> store = OpenStore();
+    const std::unique_ptr<ObjectStore> store = OpenToRead(path_);
     Admin admin(path_);
     const auto [point, left] = Watch(RestoreBackup(admin.site(), *store, options, progress()));
     const std::string& name = admin.site().name();

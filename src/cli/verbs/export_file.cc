@@ -10,6 +10,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "cli/verbs/sealed_lines.h"
 #include "core/base/base64.h"
 #include "log/state/entry_json.h"
 #include "log/state/unfinished.h"
@@ -25,8 +26,10 @@ constexpr std::string_view kLineStart = R"({"log":)";
 }
 
 bool IsTorn(const std::string& line) {
-  return (line.starts_with(kLineStart) || kLineStart.starts_with(line)) &&
-         !nlohmann::json::accept(line);
+  const auto begins_as = [&line](std::string_view start) {
+    return line.starts_with(start) || start.starts_with(line);
+  };
+  return (begins_as(kLineStart) || begins_as(kSealedLineStart)) && !nlohmann::json::accept(line);
 }
 
 // The earliest count of gaps among the entry's deadlines whose dates are guesses, since an outage
@@ -97,7 +100,8 @@ std::optional<Fork> ForkOf(const nlohmann::ordered_json& line) {
   return Fork{position, TermId{term}};
 }
 
-ExportFile::ExportFile(std::filesystem::path path) : path_(std::filesystem::absolute(path)) {
+ExportFile::ExportFile(std::filesystem::path path, std::optional<CipherKey> key)
+    : path_(std::filesystem::absolute(path)), key_(std::move(key)) {
   if (std::filesystem::exists(path_) && !std::filesystem::is_regular_file(path_)) {
     Fail(Fault::kInvalid, "{} is not a regular file", path_.string());
   }
@@ -122,6 +126,10 @@ ExportFile::File ExportFile::Lock(int descriptor) const {
   return file;
 }
 
+nlohmann::ordered_json ExportFile::Parse(std::string line) const {
+  return nlohmann::ordered_json::parse(OpenLine(std::move(line), key_, path_.string()));
+}
+
 void ExportFile::ReadEarlierLines() {
   std::ifstream in(path_);
   // After a failed sync Linux still shows the lines, but stores them only if they are written
@@ -136,7 +144,7 @@ void ExportFile::ReadEarlierLines() {
       break;
     }
     try {
-      const auto parsed = nlohmann::ordered_json::parse(line);
+      const auto parsed = Parse(line);
       Remember(parsed);
       for (const auto& effect : parsed.at("effects")) {
         if (parsed.contains("row")) break;
@@ -203,7 +211,7 @@ bool ExportFile::Remember(const nlohmann::ordered_json& line) {
 
 void ExportFile::Write(const nlohmann::ordered_json& line) {
   if (!Remember(line)) return;
-  unwritten_ += line.dump() + "\n";
+  unwritten_ += SealLine(line.dump(), key_) + "\n";
   if (unwritten_.size() >= kBufferBytes) Flush();
 }
 
@@ -297,7 +305,7 @@ void ExportFile::DoubtOutdatedRows() {
   const auto for_each_line = [this](const auto& visit) {
     std::ifstream in(path_);
     for (std::string text; std::getline(in, text);) {
-      visit(nlohmann::ordered_json::parse(text));
+      visit(Parse(text));
     }
     if (in.bad() || !in.eof()) FailToWrite(Fault::kIo, path_);
   };
@@ -332,16 +340,16 @@ void ExportFile::RewriteMarks() {
   std::ifstream in(target);
   std::ofstream out(name);
   for (std::string text; std::getline(in, text);) {
-    auto line = nlohmann::ordered_json::parse(text);
+    auto line = Parse(text);
     const auto is_confirmed = [&](const auto& effect) {
       return confirmed_effects_.contains(IdentityOf(line, effect));
     };
     if (doubted_.contains(IdentityOf(line))) {
       line["certain"] = false;
-      text = line.dump();
+      text = SealLine(line.dump(), key_);
     } else if (!line.contains("row") && std::ranges::any_of(line.at("effects"), is_confirmed)) {
       line.erase("certain");
-      text = line.dump();
+      text = SealLine(line.dump(), key_);
     }
     out << text << '\n';
   }

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "cli/operate/export.h"
+#include "core/cipher/cipher.h"
 
 namespace harbor {
 
@@ -20,8 +21,9 @@ std::optional<Fork> ForkOf(const nlohmann::ordered_json& line);
 class ExportFile final : public Export {
  public:
   // Throws kInvalid if the file cannot be written or holds anything else, and kRefused if another
-  // command has it open.
-  explicit ExportFile(std::filesystem::path path);
+  // command has it open, or if it needs another key. With a key, it encrypts each line that it
+  // writes.
+  explicit ExportFile(std::filesystem::path path, std::optional<CipherKey> key = {});
 
   void Add(LogId log, Position position, const Entry& entry) override;
   void AddRow(LogId log, Applied end, const Effect& effect, bool certain) override;
@@ -49,6 +51,7 @@ class ExportFile final : public Export {
     std::optional<Fork> fork;  // If its line has none, this run's counts.
   };
 
+  nlohmann::ordered_json Parse(std::string line) const;
   void ReadEarlierLines();
   // Gives whether the line is new.
   bool Remember(const nlohmann::ordered_json& line);
@@ -71,6 +74,7 @@ class ExportFile final : public Export {
   File Lock(int descriptor) const;
 
   std::filesystem::path path_;
+  std::optional<CipherKey> key_;
   std::map<Digest, bool> lines_;  // Whether each is a certain row.
   std::set<Digest> doubted_;      // Rows that the file still calls certain.
   std::map<LogId, std::vector<CertainRow>> earlier_rows_;

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/verbs/export_file.h"
+#include "cli/verbs/sealed_lines.h"
 
 namespace harbor {
 namespace {
@@ -78,11 +79,13 @@ struct LinesOfLog {
 
 }  // namespace
 
-std::vector<LostLog> ReadExport(const std::filesystem::path& path) {
+std::vector<LostLog> ReadExport(const std::filesystem::path& path,
+                                const std::optional<CipherKey>& key) {
   std::ifstream in(path);
   std::map<LogId, LinesOfLog> lines;
   size_t number = 1;
   for (std::string text; std::getline(in, text); ++number) {
+    text = OpenLine(std::move(text), key, path.string());
     try {
       const Json line = Json::parse(text);
       lines[line.at("log").get<LogId>()].Add(line, number);
@@ -102,7 +105,7 @@ std::vector<LostLog> ReadExport(const std::filesystem::path& path) {
     for (auto& [place, write] : of_log.entries) {
       log.writes.push_back(std::move(write));
     }
-    for (auto& [key, write] : of_log.rows) {
+    for (auto& [name, write] : of_log.rows) {
       log.writes.push_back(std::move(write));
     }
   }

@@ -46,12 +46,18 @@ class ExportVerb : public Verb {
     app.add_option("--listpacks", listpacks_,
                    "The form of streams that the server needs, if the export asks: old or new")
         ->check(CLI::IsMember({"old", "new"}).description(""));
+    app.add_flag("--plain", is_plain_,
+                 "Confirm, for an encrypted cluster, that the file is not encrypted");
   }
 
   int Run() override {
     const PastTime time = at_ ? ParsePastTime(*at_) : PastTime{};
     Admin admin(path_);
     admin.Run(admin.Refresh());
+    if (admin.view().settings.data_key && !is_plain_) {
+      Fail(Fault::kRefused, "{} is encrypted, and an RDB file cannot be; confirm that with --plain",
+           admin.config().name());
+    }
     using enum rdb::ListpackForm;
     rdb::FileWriter file(rdb_path_, listpacks_.empty()    ? kEither
                                     : listpacks_ == "old" ? kOld
@@ -154,6 +160,7 @@ class ExportVerb : public Verb {
   std::string listpacks_;
   std::optional<std::string> at_;
   bool before_reseed_ = false;
+  bool is_plain_ = false;
   Filter filter_;
   Signal key_ended_;
 };

@@ -6,6 +6,7 @@
 #include "cli/migrate/source_url.h"
 #include "cli/migrate/watchdog.h"
 #include "cli/verbs/admin.h"
+#include "cli/verbs/archive_key.h"
 #include "cli/verbs/interrupts.h"
 #include "cli/verbs/load_support.h"
 #include "cli/verbs/verb.h"
@@ -62,6 +63,7 @@ class ImportVerb : public Verb {
                  "For a cutover, state that no Sentinel watches the source");
     app.add_flag("--will-stop-source", will_stop_source_,
                  "For a cutover, agree to stop a source that cannot save its closing");
+    archive_key_.DeclareForWriting(app);
     app.add_flag("--new-notes", new_notes_,
                  "State that no unfinished import of this source has left keys in this cluster");
     app.add_flag("--watchdog", is_watchdog_)->group("");
@@ -105,6 +107,7 @@ class ImportVerb : public Verb {
       Fail(Fault::kRefused, "{} is not the primary, so it takes no writes", admin.config().name());
     }
     options.notes = PlaceOfNotes(admin.config(), url);
+    options.notes.key = archive_key_.ToWrite(admin);
     migrate::Target target(admin.site());
     migrate::Tally tally;
 
@@ -165,6 +168,7 @@ class ImportVerb : public Verb {
   bool has_no_sentinel_ = false;
   bool will_stop_source_ = false;
   bool new_notes_ = false;
+  ArchiveKey archive_key_;
   bool is_watchdog_ = false;
   bool replace_ = false;
   bool allow_evictions_ = false;

@@ -31,6 +31,7 @@ class Init : public Verb {
                    "The file of a new standby to ship to; each cluster comes to trust the other")
         ->type_name("FILE");
     app.add_flag("--secure", secure_, "TLS and a password for clients, even on loopback");
+    keys_.Declare(app, app.add_flag("--encrypt", encrypt_, "Encrypt all data at rest"));
     app.add_option("--set", settings_, "A setting, such as repair.delay=5min; repeatable")
         ->type_name("KEY=VALUE");
   }
@@ -48,8 +49,13 @@ class Init : public Verb {
     }
 
     // Nothing is written until the file is known to be good, and the file comes last.
-    const std::string text = ConfigText(config);
-    ParseConfig(text, path_);
+    ParseConfig(ConfigText(config), path_);
+    if (encrypt_) {
+      KeyChoices choices = keys_.Choices();
+      if (choices.archive.empty() && !peers.empty())
+        choices.archive = ShareArchiveKey(config, peers.front());
+      config.keys = CreateKeys(config, choices);
+    }
     // An authority that an unfinished run left has never been used.
     const fs::path unfinished = config.tls_dir / "unfinished";
     if (fs::exists(unfinished)) RemoveClusterAuthority(config);
@@ -62,7 +68,7 @@ class Init : public Verb {
     const fs::path password_file = config.tls_dir / "admin.password";
     if (config.client_tls) WriteWholeFile(password_file, password + "\n", 0600);
     fs::remove(unfinished);
-    SaveConfig(path_, text);
+    SaveConfig(path_, ConfigText(config));
 
     Report(config, password_file);
     return kExitSuccess;
@@ -76,6 +82,7 @@ class Init : public Verb {
     if (config.client_tls) {
       fmt::print("The password of 'admin' is in {}.\n", password_file.string());
     }
+    if (config.keys) fmt::print("{}", WhatToKeep(config));
     placement_.ReportMachines(config);
     if (config.etcd.size() < 3) {
       fmt::print("With fewer than three etcd members, losing one stops handoffs.\n");
@@ -129,6 +136,8 @@ class Init : public Verb {
   std::string listen_;
   std::vector<std::string> peer_paths_;
   bool secure_ = false;
+  bool encrypt_ = false;
+  KeyOptions keys_;
   std::vector<std::string> settings_;
 };
 

@@ -36,8 +36,9 @@ class NodeVerb : public Verb {
     if (!skew_file_.empty()) skew.emplace(loop, skew_file_);
     RunNode(
         loop, config, name_,
-        [&config](Network& network, MetaStore& meta, std::vector<Member> nodes) {
-          return RecoverAsDeputy(network, meta, config.core.initial, std::move(nodes));
+        [&config](Network& network, MetaStore& meta, StripeKeys keys, std::vector<Member> nodes) {
+          return RecoverAsDeputy(network, meta, std::move(keys), config.core.initial,
+                                 std::move(nodes));
         },
         PromoteAsDeputy);
     return kExitSuccess;

@@ -5,6 +5,7 @@
 #include "cli/operate/stall.h"
 #include "cli/verbs/admin.h"
 #include "cli/verbs/verb.h"
+#include "front/config/key_files.h"
 
 namespace harbor {
 namespace {
@@ -21,6 +22,7 @@ class RecoverVerb : public Verb {
 
   int Run() override {
     Admin admin(path_);
+    admin.site().SetKeys(StripeKeys(OpenKeyring(admin.config())));
     const auto [recovery, stall] = admin.Run(Work(admin));
     if (json_) {
       std::vector<LogId> lost;

@@ -1,4 +1,5 @@
 #include "cli/verbs/admin.h"
+#include "cli/verbs/archive_key.h"
 #include "cli/verbs/export_reader.h"
 #include "cli/verbs/shown_keys.h"
 #include "cli/verbs/verb.h"
@@ -41,10 +42,12 @@ class ReplayVerb : public Verb {
     app.add_flag("--one-tag", one_tag_,
                  "State that no command or transaction had keys of two hash tags");
     app.add_flag("--yes", yes_, "Confirm the plan");
+    key_.DeclareForReading(app);
   }
 
   int Run() override {
-    logs_ = ReadExport(export_path_);
+    const Config config = LoadConfig(path_);
+    logs_ = ReadExport(export_path_, key_.ToRead(&config));
     for (LostLog& log : logs_) {
       log.is_said_untrimmed = untrimmed_;
       log.keeps_to_tags = one_tag_;
@@ -144,6 +147,7 @@ class ReplayVerb : public Verb {
   std::string path_;
   std::string export_path_;
   bool json_ = false;
+  ArchiveKey key_;
   bool dry_run_ = false;
   bool untrimmed_ = false;
   bool one_tag_ = false;

@@ -8,6 +8,7 @@
 #include "cli/operate/rivals.h"
 #include "cli/operate/switchover.h"
 #include "cli/operate/users.h"
+#include "cli/verbs/archive_key.h"
 #include "cli/verbs/export_file.h"
 #include "cli/verbs/filtered_copy.h"
 #include "cli/verbs/filtered_trust.h"
@@ -49,6 +50,7 @@ class PromoteVerb : public Verb {
                  "Promote even beside a healthy primary, or if confirmed writes may be missing");
     app.add_flag("--unfenced", unfenced_,
                  "Promote even if the witness cannot stop the old primary from taking writes");
+    key_.DeclareForWriting(app);
   }
 
   int Run() override {
@@ -66,7 +68,7 @@ class PromoteVerb : public Verb {
     std::optional<ExportFile> file;
     Export* out = nullptr;
     if (consistent_ && dry_run_) out = &nowhere;
-    if (consistent_ && !dry_run_) out = &file.emplace(export_path_);
+    if (consistent_ && !dry_run_) out = &file.emplace(export_path_, key_.ToWrite(admin));
     if (force_) NameRival(admin);
     Promotion promotion;
     {
@@ -223,6 +225,7 @@ class PromoteVerb : public Verb {
 
   std::string path_;
   std::string export_path_;
+  ArchiveKey key_;
   bool json_ = false;
   std::optional<Forecast> cores_;  // Of a dry run.
   bool dry_run_ = false;
@@ -306,13 +309,14 @@ class RejoinVerb : public Verb {
         ->required();
     app.add_flag("--reseed", reseed_, "Empty this cluster and copy everything anew");
     app.add_flag("--yes", yes_, "Confirm that a reseed drops history, if that has a floor");
+    key_.DeclareForWriting(app);
   }
 
   int Run() override {
     Admin admin(path_);
     const auto from = from_.Open(admin.config());
     if (reseed_) TellOfHistory(admin);
-    ExportFile out(export_path_);
+    ExportFile out(export_path_, key_.ToWrite(admin));
     const bool only_receives = from->site().network().IsReceiver(admin.config().name());
     Rejoined rejoined;
     {
@@ -389,6 +393,7 @@ class RejoinVerb : public Verb {
 
   std::string path_;
   std::string export_path_;
+  ArchiveKey key_;
   OtherCluster from_;
   bool json_ = false;
   bool reseed_ = false;

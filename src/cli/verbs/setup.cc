@@ -49,6 +49,31 @@ void NodePlacement::ReportMachines(const Config& config) const {
       code.width() + 1, code.m);
 }
 
+void KeyOptions::Declare(CLI::App& app, CLI::Option* needed) {
+  for (auto [name, source] :
+       {std::pair("master", &chosen_.master), {"archive", &chosen_.archive}}) {
+    CLI::Option* file =
+        app.add_option(fmt::format("--{}-key-file", name), source->file,
+                       fmt::format("A file with the {} key; by default a new one", name))
+            ->type_name("FILE");
+    CLI::Option* command = app.add_option(fmt::format("--{}-key-command", name), source->command,
+                                          fmt::format("A command that prints the {} key", name))
+                               ->excludes(file);
+    if (needed == nullptr) continue;
+    file->needs(needed);
+    command->needs(needed);
+  }
+}
+
+KeyChoices KeyOptions::Choices() const {
+  KeyChoices choices = chosen_;
+  for (SecretSource* source : {&choices.master, &choices.archive}) {
+    if (!source->file.empty())
+      source->file = std::filesystem::absolute(source->file).lexically_normal();
+  }
+  return choices;
+}
+
 std::string NewPassword() {
   std::array<unsigned char, 32> random{};
   HARBOR_CHECK(RAND_priv_bytes(random.data(), random.size()) == 1);

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "cli/verbs/verb.h"
+#include "front/config/key_files.h"
 #include "front/config/machines.h"
 
 namespace harbor {
@@ -30,6 +31,17 @@ class NodePlacement {
   size_t nodes_ = 0;
   bool domain_per_node_ = false;
   std::optional<uint16_t> base_port_;
+};
+
+// The options that say where a cluster's master and archive keys come from.
+class KeyOptions {
+ public:
+  // They are allowed only with `needed`, if that is given.
+  void Declare(CLI::App& app, CLI::Option* needed = nullptr);
+  KeyChoices Choices() const;
+
+ private:
+  KeyChoices chosen_;
 };
 
 // 256 random bits, as text.

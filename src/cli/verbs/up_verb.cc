@@ -1,6 +1,7 @@
 #include "cli/verbs/readiness.h"
 #include "cli/verbs/verb.h"
 #include "core/base/slots.h"
+#include "front/config/key_files.h"
 #include "front/config/print.h"
 #include "front/config/tunables.h"
 #include "front/config/units.h"
@@ -34,6 +35,7 @@ class Up : public Verb {
         ->check(InRange(1, 65535))
         ->capture_default_str();
     app.add_flag("--witness", with_witness_, "Run a witness too, so that a promotion fences");
+    app.add_flag("--encrypt", encrypt_, "Encrypt all data at rest, with keys in the folder");
     app.add_option("--set", settings_,
                    "A setting for both files, or for one as in dr:repair.delay=5s; repeatable")
         ->type_name("KEY=VALUE");
@@ -71,6 +73,11 @@ class Up : public Verb {
   void Create() const {
     PairConfigs configs = LayOutPair(fs::weakly_canonical(fs::absolute(folder_)), shape_);
     ApplySettings(configs);
+    if (encrypt_) {
+      configs.dr.keys = CreateKeys(configs.dr, {});
+      configs.primary.keys =
+          CreateKeys(configs.primary, {.archive = ShareArchiveKey(configs.primary, configs.dr)});
+    }
     LocalPair::Create(configs, with_witness_);
   }
 
@@ -81,6 +88,10 @@ class Up : public Verb {
            "{} exists without a witness; leave the option out, or use a new folder", folder_);
     }
     PairConfigs configs = pair.configs();
+    if (encrypt_ && !(configs.primary.keys && configs.dr.keys)) {
+      Fail(Fault::kInvalid,
+           "{} exists without encryption; use `harbor keys enable`, or a new folder", folder_);
+    }
     RequireSame(*primary_, shape_.primary_nodes, configs.primary.nodes.size());
     RequireSame(*dr_, shape_.dr_nodes, configs.dr.nodes.size());
     RequireSame(*logs_, shape_.logs, configs.primary.core.initial.logs);
@@ -118,6 +129,8 @@ class Up : public Verb {
     }
     fmt::print("link     {}\n", pair.Link()->Describe());
     if (pair.HasWitness()) fmt::print("witness  {}\n", pair.LocalWitness().address);
+    if (encrypt_)
+      fmt::print("keys     in primary-keys and dr-keys; no data can be read without them\n");
     if (!missing.empty()) fmt::print("Still waiting for {}\n", missing);
   }
 
@@ -126,6 +139,7 @@ class Up : public Verb {
   uint64_t round_trip_ms_ = 40;
   double mbit_ = 1000;
   bool with_witness_ = false;
+  bool encrypt_ = false;
   std::vector<std::string> settings_;
   CLI::Option* primary_ = nullptr;
   CLI::Option* dr_ = nullptr;

@@ -1,1 +1,1 @@
-harbor_layer(erasure USES base TEST_USES world)
+harbor_layer(erasure USES base cipher TEST_USES world)

@@ -41,6 +41,20 @@ struct NodeConfig {
   }
 };
 
+// Where a secret key comes from. At most one of these is set.
+struct SecretSource {
+  std::filesystem::path file;
+  std::string command;  // For /bin/sh, in the folder of the cluster's file. It prints the key.
+
+  bool empty() const { return file.empty() && command.empty(); }
+};
+
+struct KeysConfig {
+  std::filesystem::path ring;
+  SecretSource master;   // Opens the ring.
+  SecretSource archive;  // Encrypts backups, exports and an import's notes. Nodes never read it.
+};
+
 // One cluster's TOML file, checked, with defaults filled in and absolute paths.
 struct Config {
   std::filesystem::path path;  // Of the file.
@@ -56,6 +70,7 @@ struct Config {
   std::string listen_host;         // What processes bind, if not their own host.
   std::filesystem::path tls_dir;
   bool client_tls = false;  // Whether the client and HTTP ports speak TLS.
+  std::optional<KeysConfig> keys;
 
   std::vector<EtcdMember> etcd;
   std::vector<NodeConfig> nodes;

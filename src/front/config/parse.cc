@@ -58,8 +58,8 @@ class Parser {
     for (const Tunable& tunable : TunablesOf(config_)) {
       tunable_keys[std::string(tunable.table)].emplace_back(tunable.key);
     }
-    std::vector<std::string> keys = {"version", "cluster", "tls",  "peers",
-                                     "users",   "etcd",    "nodes"};
+    std::vector<std::string> keys = {"version", "cluster", "tls",   "peers",
+                                     "users",   "etcd",    "nodes", "keys"};
     for (const auto& [table, unused] : tunable_keys) {
       keys.push_back(table);
     }
@@ -72,6 +72,10 @@ class Parser {
     for (const Tunable& tunable : TunablesOf(config_)) {
       const std::string table(tunable.table);
       root.Table(table, tunable_keys[table]).With(tunable.key, tunable.set);
+    }
+    if (document.contains("keys")) {
+      ReadKeys(root.Table(
+          "keys", {"ring", "master_file", "master_command", "archive_file", "archive_command"}));
     }
     ReadLists(root);
 
@@ -99,6 +103,24 @@ class Parser {
   void ReadTls(const TableReader& table) {
     config_.tls_dir = Path(table, "dir", config_.path.parent_path() / (config_.name() + "-tls"));
     config_.client_tls = table.Optional("clients", ParseFlag).value_or(false);
+  }
+
+  void ReadKeys(const TableReader& table) {
+    const KeysConfig keys{Path(table, "ring", {}), ReadSource(table, "master"),
+                          ReadSource(table, "archive")};
+    if (keys.ring.empty()) table.Refuse("ring", "[keys] needs the key 'ring'");
+    if (keys.master.empty())
+      table.Refuse("master_file", "[keys] needs 'master_file' or 'master_command'");
+    config_.keys = keys;
+  }
+
+  SecretSource ReadSource(const TableReader& table, const std::string& key) const {
+    SecretSource source{.file = Path(table, key + "_file", {})};
+    table.With(key + "_command", [&](std::string_view text) {
+      if (!source.file.empty()) Fail(Fault::kInvalid, "the {} key has a file already", key);
+      source.command = text;
+    });
+    return source;
   }
 
   void ReadLists(const TableReader& root) {

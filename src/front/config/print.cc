@@ -116,6 +116,12 @@ std::string ProcessText(const Config& config, std::string_view table, const Proc
   return text + fmt::format("port = {}\n", process.port);
 }
 
+std::string SourceText(const Config& config, std::string_view key, const SecretSource& source) {
+  if (source.empty()) return "";
+  return source.file.empty() ? fmt::format("{}_command = {}\n", key, Quoted(source.command))
+                             : fmt::format("{}_file = {}\n", key, QuotedPath(config, source.file));
+}
+
 // Lines count from 1.
 size_t StartOfLine(std::string_view text, size_t line) {
   size_t start = 0;
@@ -126,6 +132,20 @@ size_t StartOfLine(std::string_view text, size_t line) {
 }
 
 }  // namespace
+
+std::string KeysText(const Config& config) {
+  if (!config.keys) return "";
+  return fmt::format(R"(
+[keys]
+# The keys that encrypt the disks. Every machine needs this file.
+ring = {}
+# The key that opens the ring: a master_file, or a master_command that prints it.
+{}# The same for the key of backups and exports, which nodes never read.
+{})",
+                     QuotedPath(config, config.keys->ring),
+                     SourceText(config, "master", config.keys->master),
+                     SourceText(config, "archive", config.keys->archive));
+}
 
 std::string NodesText(const Config& config, std::span<const NodeConfig> nodes) {
   std::string text;
@@ -168,7 +188,7 @@ std::string ReplaceEntry(std::string_view text, std::string_view list, std::stri
 }
 
 std::string ConfigText(const Config& config) {
-  std::string text = ClusterText(config) + TunablesText(config);
+  std::string text = ClusterText(config) + KeysText(config) + TunablesText(config);
   for (const Peer& peer : config.core.initial.peers) {
     text += PeerText(peer);
   }

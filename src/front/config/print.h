@@ -11,6 +11,8 @@ std::string ConfigText(const Config& config);
 
 // Entries to append to a file.
 std::string NodesText(const Config& config, std::span<const NodeConfig> nodes);
+// Empty if it has none.
+std::string KeysText(const Config& config);
 std::string UserText(const User& user);
 
 // The text of a file that loads, with `entry` in place of the [[list]] entry of that name. Other

@@ -8,6 +8,7 @@
 #include "core/system/certificates.h"
 #include "core/system/openssl.h"
 #include "core/system/posix_disk.h"
+#include "front/config/key_files.h"
 #include "front/config/units.h"
 
 namespace harbor {
@@ -199,6 +200,7 @@ void ExportForHost(const Config& config, const std::string& host, const fs::path
       if (!copied.contains(entry.path())) fs::remove(entry.path());
     }
   }
+  if (std::ranges::count(config.nodes, host, &NodeConfig::host) > 0) ExportKeys(config, folder);
   WriteWholeFile(fs::absolute(folder) / "cluster.toml", ReadWholeFile(config.path), 0640);
 }
 

@@ -15,6 +15,7 @@
 #include "core/system/posix_disk.h"
 #include "core/system/power_meter.h"
 #include "core/system/tls_network.h"
+#include "front/config/key_files.h"
 #include "front/config/tls_folder.h"
 #include "front/resp/fellow_ports.h"
 #include "front/resp/server.h"
@@ -104,8 +105,9 @@ class NodeProcess {
                                config.nodes.size())),
         signals_(io_, SIGTERM, SIGINT),
         credentials_(MemberTlsFiles(config, node.name)),
+        keys_(OpenKeyring(config)),
         disk_(std::make_shared<PosixDisk>(node.data_dir)),
-        cache_(std::make_shared<LocalCache>(disk_)),
+        cache_(std::make_shared<LocalCache>(disk_, keys_)),
         network_(loop, credentials_),
         etcd_(loop, credentials_, config.EtcdAddresses()),
         engines_(RocksOptionsFor(config, cache_, fill_pacer_)) {}
@@ -134,7 +136,7 @@ class NodeProcess {
         {network_, disk_, etcd_, engines_, ProcessCpuTime, backlog, MeasureCpuSpeed,
          TakeMeanCoreWait, TimeQueued, [] { return CpuQuota(); },
          std::bind_front(&NodeProcess::RunAsCommand, this, std::move(recover)), IsClockSynchronized,
-         PowerMeter(), std::move(promote)},
+         PowerMeter(), std::move(promote), StripeKeys(keys_)},
         OptionsFor(config_, node_, limits_, cache_));
     users_.Follow(*core_);
     scope_.Spawn(VouchForBusyLoop(core_->cluster(), MemberTlsFiles(config_, node_.name)));
@@ -163,7 +165,7 @@ class NodeProcess {
   // Calls in this node's name would be refused by nodes that have been emptied.
   Task<> RunAsCommand(RecoverCluster work, std::vector<Member> listed) {
     TlsNetwork network(loop_, credentials_);
-    co_await work(network, etcd_, std::move(listed));
+    co_await work(network, etcd_, StripeKeys(keys_), std::move(listed));
   }
 
   Task<> UntilSignal() { co_await stop_.Wait(); }
@@ -237,6 +239,7 @@ class NodeProcess {
   Signal stop_;
 
   TlsCredentials credentials_;
+  std::shared_ptr<Keyring> keys_;
   std::shared_ptr<Disk> disk_;
   std::shared_ptr<LocalCache> cache_;
   TlsNetwork network_;

@@ -8,7 +8,7 @@ namespace harbor {
 class AsioLoop;
 
 // See RecoveryDeputy.
-using RecoverCluster = std::function<Task<>(Network&, MetaStore&, std::vector<Member>)>;
+using RecoverCluster = std::function<Task<>(Network&, MetaStore&, StripeKeys, std::vector<Member>)>;
 
 // Runs the node `name` until SIGTERM or SIGINT, then hands its logs over and drains its clients. A
 // second signal ends it at once. Throws if it cannot start.

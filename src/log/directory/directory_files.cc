@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/members/placement/placement.h"
+#include "log/directory/table_cipher.h"
 
 namespace harbor {
 namespace {
@@ -18,6 +19,8 @@ class Table final : public FileStore::TableWriter {
 
   Task<> Add(Bytes part, Priority priority) override {
     priority_ = priority;
+    if (parts_.empty()) encrypted_ = context_.cluster.stripe_keys().ring().BeginTable();
+    if (encrypted_) part = co_await ApplyCipher(encrypted_->cipher, BytesSoFar(), std::move(part));
     const Result<> added = co_await Try(StoreAndMend(std::move(part)));
     if (added.Is(Fault::kNoSpace)) {
       // Others wait for this space, and the sweep may take minutes.
@@ -31,6 +34,7 @@ class Table final : public FileStore::TableWriter {
   Task<> Finish(std::string name) override {
     co_await Mend();
     Edit::WriteFile write{.name = std::move(name)};
+    if (encrypted_) write.key = encrypted_->key;
     std::vector<Draft> drafts;
     // Repair sees them for as long as they are held, and the commit may stall.
     const std::vector<Held> parts = std::exchange(parts_, {});
@@ -48,6 +52,14 @@ class Table final : public FileStore::TableWriter {
 
  private:
   using Held = std::shared_ptr<UnfinishedExtents::Entry>;
+
+  uint64_t BytesSoFar() const {
+    uint64_t bytes = 0;
+    for (const Held& part : parts_) {
+      bytes += part->stored.extent.payload_bytes;
+    }
+    return bytes;
+  }
 
   Task<> StoreAndMend(Bytes part) {
     // Merging borrowed tables frees nothing, so a branch could otherwise copy all the data.
@@ -106,6 +118,7 @@ class Table final : public FileStore::TableWriter {
   DirectoryFiles::Pace pace_;
   Priority priority_ = Priority::kFlush;
   std::vector<Held> parts_;
+  std::shared_ptr<const Keyring::NewTable> encrypted_;
 };
 
 }  // namespace

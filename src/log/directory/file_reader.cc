@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "log/directory/table_cipher.h"
 #include "storage/stream/first_release.h"
 #include "storage/stream/table_extent.h"
 
@@ -43,6 +44,22 @@ Task<std::vector<Result<Bytes>>> ReadSmallPieces(Cluster& cluster, std::vector<E
   if (std::ranges::any_of(pieces, NeedsCheck))
     return ReadEachPiece(cluster, std::move(pieces), report);
   return ReadSmallRanges(cluster, std::move(pieces), hedges, report);
+}
+
+Task<Bytes> ReadPieces(Cluster& cluster, std::vector<ExtentRange> pieces, Priority priority,
+                       const DamageReport& report) {
+  Bytes bytes;
+  for (ExtentRange& piece : pieces) {
+    Bytes part = co_await ReadPiece(cluster, std::move(piece), priority, report);
+    if (pieces.size() == 1) co_return part;
+    bytes += part;
+  }
+  co_return bytes;
+}
+
+std::optional<OffsetCipher> CipherOf(const Cluster& cluster, const StoredFile& file) {
+  if (!file.key) return std::nullopt;
+  return cluster.stripe_keys().ring().CipherOf(*file.key);
 }
 
 }  // namespace
@@ -96,27 +113,29 @@ Task<Bytes> FileReader::Read(std::string name, uint64_t offset, size_t size, Pri
   if (offset >= file.size) co_return Bytes();
   if (file.extents.empty()) co_return file.small.substr(offset, size);
 
+  const std::optional<OffsetCipher> cipher = CipherOf(cluster_, file);
   std::vector<ExtentRange> pieces = Locate({std::move(name), offset, size});
+  Bytes bytes;
   if (priority == Priority::kRead && pieces.size() == 1 && size <= kMaxSmallReadBytes) {
     std::vector<Result<Bytes>> read =
         co_await ReadSmallPieces(cluster_, std::move(pieces), hedges_, report_);
-    co_return std::move(*read.front());
+    bytes = std::move(*read.front());
+  } else {
+    bytes = co_await ReadPieces(cluster_, std::move(pieces), priority, report_);
   }
-  Bytes bytes;
-  for (ExtentRange& piece : pieces) {
-    Bytes part = co_await ReadPiece(cluster_, std::move(piece), priority, report_);
-    if (pieces.size() == 1) co_return part;
-    bytes += part;
-  }
+  if (cipher) bytes = co_await ApplyCipher(*cipher, offset, std::move(bytes));
   co_return bytes;
 }
 
 Task<std::vector<Bytes>> FileReader::ReadMany(std::vector<FileRange> ranges) {
   std::vector<ExtentRange> pieces;
   std::vector<size_t> range_of_piece;
+  std::vector<std::optional<OffsetCipher>> ciphers(ranges.size());
   pieces.reserve(ranges.size());
   for (size_t i = 0; i < ranges.size(); ++i) {
     std::ranges::move(Locate(ranges[i]), std::back_inserter(pieces));
+    if (pieces.size() > range_of_piece.size())
+      ciphers[i] = CipherOf(cluster_, Find(ranges[i].name));
     range_of_piece.resize(pieces.size(), i);
   }
   std::vector<Result<Bytes>> read =
@@ -127,6 +146,9 @@ Task<std::vector<Bytes>> FileReader::ReadMany(std::vector<FileRange> ranges) {
   }
   for (size_t i = 0; i < read.size(); ++i) {
     if (!read[i].ok()) blocks[range_of_piece[i]].clear();
+  }
+  for (size_t i = 0; i < ranges.size(); ++i) {
+    if (const auto& cipher = ciphers[i]) cipher->Apply(ranges[i].offset, blocks[i]);
   }
   co_return blocks;
 }

@@ -58,7 +58,7 @@ void ApplyWrite(DirectoryState& state, const Edit::WriteFile& write, Loose& loos
     file.size += write.small.size();
     return;
   }
-  StoredFile file{.small = write.small, .size = write.small.size()};
+  StoredFile file{.small = write.small, .size = write.small.size(), .key = write.key};
   file.extents.reserve(write.extents.size());
   for (const Extent& extent : write.extents) {
     state.extents.Put(extent);

@@ -27,7 +27,8 @@ struct Edit {
     Bytes small;
     bool append = false;
     std::vector<Extent> extents;
-    HARBOR_FIELDS(name, small, append, extents);
+    Added<TableKey> key;
+    HARBOR_FIELDS(name, small, append, extents, key);
   };
   // With no `to`, removes the file.
   struct MoveFile {

@@ -46,7 +46,9 @@ struct Pointer {
     bool grant_is_spent = false;
     // Otherwise, all that it showed beyond its own extents. So no heir waits for its streams.
     Added<std::vector<Chunk>> landed;
-    HARBOR_FIELDS(directory, open, spare, grant_is_spent, landed);
+    // In an encrypted cluster those are here instead, as a stripe's payload. See landed_ends.h.
+    Added<Bytes> sealed_landed;
+    HARBOR_FIELDS(directory, open, spare, grant_is_spent, landed, sealed_landed);
   };
   // Why the log may have come further than the directory shows. It stays closed until `harbor
   // recover` finds the rest, or an operator gives that up.
@@ -81,8 +83,9 @@ StoredPayload PackStripe(const StripeKeys& keys, const T& payload) {
 template <class T>
 T UnpackStripe(const StripeKeys& keys, const Stripe& stripe) {
   if (stripe.IsTrailer()) return {};
+  Bytes buffer;
   return UnpackVersioned<T>(kStripeFormatVersion, "a log or directory stripe",
-                            keys.Unwrap(stripe.payload));
+                            keys.Unwrap(stripe.payload, buffer));
 }
 
 // Makes `segment` cover the next chunk too.

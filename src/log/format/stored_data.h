@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "core/cipher/key_id.h"
 #include "log/state/engine.h"
 #include "storage/stream/extent_table.h"
 
@@ -26,7 +27,8 @@ struct StoredFile {
   Bytes small;
   std::vector<CopyId> extents;
   uint64_t size = 0;
-  HARBOR_FIELDS(small, extents, size);
+  Added<TableKey> key;  // Of a table that is encrypted.
+  HARBOR_FIELDS(small, extents, size, key);
 };
 
 using StoredFiles = std::map<std::string, StoredFile>;

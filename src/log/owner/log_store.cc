@@ -2,6 +2,7 @@
 
 #include "cluster/members/placement/domains.h"
 #include "core/runtime/ticks.h"
+#include "log/format/landed_ends.h"
 #include "log/takeover/recovered_streams.h"
 #include "log/takeover/witnesses.h"
 
@@ -59,7 +60,7 @@ Pointer LogStore::PointerWithEnds(uint64_t directory_length) const {
   if (state().spare) pointer.ends->spare = {writer->LengthOf(*state().spare)};
   if (add_landed) add_landed(*pointer.ends);
   // Those entries follow on only if the log's own are all found.
-  if (pointer.ends->landed) pointer.committed = directory->Mark();
+  if (HasLanded(*pointer.ends)) pointer.committed = directory->Mark();
   return pointer;
 }
 

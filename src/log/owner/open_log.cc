@@ -1,6 +1,7 @@
 #include "log/owner/open_log.h"
 
 #include "cluster/members/records/pact_rules.h"
+#include "log/format/landed_ends.h"
 #include "log/format/step_back.h"
 #include "log/owner/waking.h"
 #include "log/takeover/new_term.h"
@@ -256,7 +257,9 @@ OpenLog::OpenLog(LogContext& own_context, TakenOver taken, EngineFactory& engine
     if (!state().grant.is_own()) return;
     ends.grant_is_spent = entries.stored() == entries.last();
     if (ends.grant_is_spent) return;
-    if (auto landed = entries.Unstored(kMostLandedBytesInEtcd)) ends.landed = std::move(*landed);
+    if (auto landed = entries.Unstored(kMostLandedBytesInEtcd)) {
+      SetLanded(context.cluster.stripe_keys(), ends, std::move(*landed));
+    }
   };
 }
 

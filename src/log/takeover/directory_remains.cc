@@ -1,5 +1,6 @@
 #include "log/takeover/directory_remains.h"
 
+#include "core/cipher/keyring.h"
 #include "core/runtime/for_each.h"
 #include "storage/stream/recovery.h"
 
@@ -26,7 +27,7 @@ bool IsFollowed(const std::vector<Bytes>& copies, Code code, const StripeId& str
 }
 
 DirectoryRemains Replay(const StripeKeys& keys, const std::vector<Bytes>& copies, Code code,
-                        const CopyId& extent) {
+                        const CopyId& extent, OfRetiredKey retired) {
   DirectoryRemains remains{extent};
   try {
     while (true) {
@@ -37,7 +38,11 @@ DirectoryRemains Replay(const StripeKeys& keys, const std::vector<Bytes>& copies
         return remains;
       }
       const uint64_t next = stripe.offset + blocks[0].stored.size();
-      remains.replay.Add(keys, {stripe.offset, next, DecodeStripe(code, stripe, blocks)});
+      Bytes payload = DecodeStripe(code, stripe, blocks);
+      if (retired == OfRetiredKey::kPassOver && stripe.offset == 0 &&
+          keys.ring().HasRetired(SealerOf(payload).value_or(KeyId{})))
+        return remains;
+      remains.replay.Add(keys, {stripe.offset, next, std::move(payload)});
     }
   } catch (const Error& error) {
     if (error.fault() == Fault::kRefused) throw;
@@ -48,7 +53,7 @@ DirectoryRemains Replay(const StripeKeys& keys, const std::vector<Bytes>& copies
 
 Task<DirectoryRemains> Read(Network& network, const StripeKeys& keys,
                             const std::vector<Callee>& holders, Code code, CopyId extent,
-                            std::vector<std::pair<NodeId, Error>>& unread) {
+                            OfRetiredKey retired, std::vector<std::pair<NodeId, Error>>& unread) {
   const auto read = [&](size_t i) { return SalvageWholeCopy(network, holders[i], extent); };
   auto answers = co_await ForEach<Salvaged>(holders.size(), kMaxWidth, read);
   std::vector<Bytes> copies;
@@ -62,8 +67,8 @@ Task<DirectoryRemains> Read(Network& network, const StripeKeys& keys,
       unread.emplace_back(node, Error(Fault::kIo, "a bad sector"));
     copies.push_back(std::move(answers[i]->bytes));
   }
-  co_return co_await Blocking([keys, copies = std::move(copies), code, extent] {
-    return Replay(keys, copies, code, extent);
+  co_return co_await Blocking([keys, copies = std::move(copies), code, extent, retired] {
+    return Replay(keys, copies, code, extent, retired);
   });
 }
 
@@ -71,10 +76,12 @@ Task<DirectoryRemains> Read(Network& network, const StripeKeys& keys,
 
 Task<LatestDirectory> FindLatestDirectory(Network& network, const StripeKeys& keys,
                                           const DirectoryHolders& directories, Code code,
-                                          std::function<bool(const DirectoryRemains&)> is_wanted) {
+                                          std::function<bool(const DirectoryRemains&)> is_wanted,
+                                          OfRetiredKey retired) {
   LatestDirectory latest;
   for (const auto& [extent, holders] : directories) {
-    DirectoryRemains remains = co_await Read(network, keys, holders, code, extent, latest.unread);
+    DirectoryRemains remains =
+        co_await Read(network, keys, holders, code, extent, retired, latest.unread);
     if (!is_wanted(remains)) continue;
     latest.remains = std::move(remains);
     break;

@@ -23,10 +23,15 @@ struct LatestDirectory {
   std::vector<std::pair<NodeId, Error>> unread;  // The holders that failed, of later ones too.
 };
 
+// What to do with a directory that begins with a retired key. The log had left it when that key was
+// retired, so it shows a log that is open nothing. But it may be all that old disks have.
+enum class OfRetiredKey : uint8_t { kRefuse, kPassOver };
+
 // Reads the directories in turn, until one is wanted. Fences nothing. Throws kRefused for another
-// format version.
+// format version, or a missing key.
 Task<LatestDirectory> FindLatestDirectory(Network& network, const StripeKeys& keys,
                                           const DirectoryHolders& directories, Code code,
-                                          std::function<bool(const DirectoryRemains&)> is_wanted);
+                                          std::function<bool(const DirectoryRemains&)> is_wanted,
+                                          OfRetiredKey retired = OfRetiredKey::kRefuse);
 
 }  // namespace harbor

@@ -1,6 +1,7 @@
 #include "log/takeover/landed_tail.h"
 
 #include "log/commit/collection.h"
+#include "log/format/landed_ends.h"
 #include "log/takeover/recovered_streams.h"
 
 namespace harbor {
@@ -58,9 +59,8 @@ bool MayLackConfirmed(const Grant& grant, LogId stream, const Mishaps& mishaps) 
 Task<StreamsWord> CollectLanded(LogContext& context, Intent intent, Inheritance& found) {
   DirectoryState& state = found.state;
   // The grant stays, so the streams keep these too until they are stored.
-  if (const auto& recorded = found.pointer->ends->landed) {
-    std::vector<Chunk> pool = *recorded;
-    found.landed = TakeFollowing(pool, state.SealedEnd().position);
+  if (auto recorded = LandedOf(context.cluster.stripe_keys(), *found.pointer->ends)) {
+    found.landed = TakeFollowing(*recorded, state.SealedEnd().position);
     found.landed_through = found.end();
     co_return {};
   }

@@ -1,6 +1,7 @@
 #include "log/takeover/search.h"
 
 #include "cluster/members/upkeep/detector.h"
+#include "core/cipher/keyring.h"
 #include "log/directory/loss.h"
 #include "log/format/directory_format.h"
 #include "log/takeover/last_segment.h"
@@ -68,7 +69,12 @@ class Search {
         found.pointer->ends->grant_is_spent = true;
         found.state.grant = {};
       }
-      if (pointer.ends) found.pointer->ends->landed = pointer.ends->landed;
+      if (pointer.ends) {
+        found.pointer->ends->landed = pointer.ends->landed;
+        found.pointer->ends->sealed_landed = pointer.ends->sealed_landed;
+      }
+      // This node's view may be behind, or of a restored etcd.
+      context_.cluster.stripe_keys().ring().Use(found.state.settings.data_key.value_or(KeyId{}));
       ConnectToLanders(context_.cluster, found.state.grant);
       context_.steps.Note("directory");
       co_await RecoverLog(pointer.ends);

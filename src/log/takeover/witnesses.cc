@@ -109,8 +109,9 @@ Task<std::optional<Pointer::Doubt>> FindWitness(LogContext& context, Census& cen
     // `recover` rightly passes over a second record that was never committed. A third shows it was.
     return shows_old_etcd(remains.extent) || remains.replay.records() >= 3;
   };
-  const LatestDirectory found = co_await FindLatestDirectory(
-      cluster.network(), cluster.stripe_keys(), directories, cluster.settings().code, is_witness);
+  const LatestDirectory found =
+      co_await FindLatestDirectory(cluster.network(), cluster.stripe_keys(), directories,
+                                   cluster.settings().code, is_witness, OfRetiredKey::kPassOver);
   if (!found.unread.empty()) census.only_begun.clear();
   if (!found.remains) {
     for (const auto& [node, error] : found.unread) {

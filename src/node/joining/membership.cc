@@ -7,9 +7,11 @@
 #include "cluster/members/records/branch_addresses.h"
 #include "cluster/members/records/first_settings.h"
 #include "cluster/members/records/levels.h"
+#include "core/cipher/keyring.h"
 #include "core/runtime/backoff.h"
 #include "node/joining/domain_change.h"
 #include "node/joining/earlier_cluster.h"
+#include "node/joining/key_keeper.h"
 
 namespace harbor {
 namespace {
@@ -128,6 +130,7 @@ Task<> Membership::TryToJoin() {
   }
   co_await CheckSettings(view.settings);
   HeedLevel(view.settings);
+  co_await RequireKey(cluster_.stripe_keys(), view.settings.data_key.value_or(KeyId{}));
   if (!identity_ && view.Find(self_.id()) == nullptr && co_await HoldsBlocks()) {
     Fail(Fault::kUnavailable,
          "this node has data, but etcd does not know it; run `harbor recover`");
@@ -235,6 +238,8 @@ Task<> Membership::Create() {
   }
   Settings settings = FirstSettings(initial_, trusted_clusters_);
   settings.level = self_.ceiling;
+  const std::optional<CipherKey> key = cluster_.stripe_keys().ring().Newest();
+  if (key && settings.level >= FormatLevel::kContinuity) settings.data_key = key->id();
   co_await cluster_.meta().Commit(
       {.expect = {{SettingsKey(), 0}},
        .put = {{SettingsKey(), PackMeta(settings)}, {LineageKey(settings), ""}}});

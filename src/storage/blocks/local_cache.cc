@@ -5,6 +5,7 @@
 
 #include "core/base/checksum.h"
 #include "core/base/error.h"
+#include "core/cipher/keyring.h"
 
 namespace harbor {
 namespace {
@@ -60,6 +61,19 @@ bool ReadPages(File& file, uint32_t seed, uint64_t offset, std::span<char> out, 
   return true;
 }
 
+// How a name is stored. Each key has files of its own.
+struct Stored {
+  std::string name;
+  std::shared_ptr<const OffsetCipher> cipher;
+};
+
+Stored StoredAs(const Keyring* keys, const std::string& name) {
+  const std::optional<CipherKey> key = keys != nullptr ? keys->Newest() : std::nullopt;
+  if (!key) return {name};
+  return {fmt::format("{}.{}", name, KeyName(key->id())),
+          std::make_shared<OffsetCipher>(*key, "cache", name)};
+}
+
 template <class Work>
 bool Succeeds(Work work) {
   try {
@@ -76,10 +90,12 @@ LocalCache::Item::Item(std::string name, uint64_t stored_bytes)
     : name_(std::move(name)), seed_(Crc32c(name_)), stored_bytes_(stored_bytes) {}
 
 LocalCache::Held LocalCache::Find(const std::string& name, uint64_t size, Worth worth) {
+  Stored stored = StoredAs(keys_.get(), name);
   std::unique_lock lock(mutex_);
-  const auto found = items_.find(name);
+  const auto found = items_.find(stored.name);
   if (found == items_.end() || !found->second->whole_) return nullptr;
   Held item = found->second;
+  if (stored.cipher && !item->cipher_) item->cipher_ = std::move(stored.cipher);
   item->worth_ = worth;
   item->unheld_since_.reset();
   lock.unlock();
@@ -90,14 +106,16 @@ LocalCache::Held LocalCache::Find(const std::string& name, uint64_t size, Worth 
 
 LocalCache::Held LocalCache::Add(const std::string& name, uint64_t size, Worth worth,
                                  const Source& source) {
-  auto item = std::make_shared<Item>(name, PagesFor(size) * kPageBytes);
+  Stored stored = StoredAs(keys_.get(), name);
+  auto item = std::make_shared<Item>(stored.name, PagesFor(size) * kPageBytes);
+  item->cipher_ = std::move(stored.cipher);
   item->worth_ = worth;
   std::unique_lock lock(mutex_);
-  if (items_.contains(name) || item->stored_bytes_ > limit_) return nullptr;
+  if (items_.contains(stored.name) || item->stored_bytes_ > limit_) return nullptr;
   const std::vector<Held> displaced = MakeRoom(item->stored_bytes_, worth);
   const bool fits = bytes_ + item->stored_bytes_ <= limit_;
   if (fits) {
-    items_[name] = item;
+    items_[stored.name] = item;
     bytes_ += item->stored_bytes_;
   }
   lock.unlock();
@@ -128,8 +146,9 @@ bool LocalCache::Write(const Held& item, uint64_t size, const Source& source) {
   for (uint64_t page = 0; page < PagesFor(size); page += kPagesAtOnce) {
     const uint64_t offset = page * kPagePayload;
     const size_t wanted = std::min(size - offset, kPagesAtOnce * kPagePayload);
-    const Bytes payload = source(offset, wanted);
+    Bytes payload = source(offset, wanted);
     HARBOR_CHECK(payload.size() == wanted);  // Else padding would get checksums, and pass for data.
+    if (item->cipher_) item->cipher_->Apply(offset, payload);
     const Bytes pages = ToPages(item->seed_, page, payload);
     if (!Succeeds([&] { file->Write(page * kPageBytes, pages); })) return false;
   }
@@ -147,7 +166,9 @@ void LocalCache::Drop(const Held& item) {
 bool LocalCache::Read(const Held& item, uint64_t offset, std::span<char> out, bool may_wait) {
   try {
     const std::shared_ptr<File> file = FileOf(item);
-    return file && ReadPages(*file, item->seed_, offset, out, may_wait);
+    if (!file || !ReadPages(*file, item->seed_, offset, out, may_wait)) return false;
+    if (item->cipher_) item->cipher_->Apply(offset, out);
+    return true;
   } catch (const Error&) {
     Drop(item);
     return false;

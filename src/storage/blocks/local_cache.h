@@ -11,6 +11,9 @@
 
 namespace harbor {
 
+class Keyring;
+class OffsetCipher;
+
 inline const std::string kCacheFolder = "cache";
 
 // Files on a node's own disk that repeat bytes held in stripes, so any of them may be lost. Nothing
@@ -41,6 +44,7 @@ class LocalCache {
     // These are guarded by the cache's mutex.
     Worth worth_ = Worth::kLow;
     bool whole_ = false;
+    std::shared_ptr<const OffsetCipher> cipher_;  // Set before anyone holds it, if it is encrypted.
     std::optional<Instant> unheld_since_;
     std::shared_ptr<File> file_;
   };
@@ -48,8 +52,10 @@ class LocalCache {
   // Yields exactly these bytes of a new item, or throws.
   using Source = std::function<Bytes(uint64_t offset, size_t size)>;
 
-  // It has no room, and knows no file, until the first Tidy.
-  explicit LocalCache(std::shared_ptr<Disk> disk) : disk_(std::move(disk)) {}
+  // It has no room, and knows no file, until the first Tidy. It encrypts with the newest of `keys`,
+  // and finds no file that has another.
+  explicit LocalCache(std::shared_ptr<Disk> disk, std::shared_ptr<const Keyring> keys = nullptr)
+      : disk_(std::move(disk)), keys_(std::move(keys)) {}
 
   // A name must always stand for the same bytes, in every cluster. Null if there is none.
   Held Find(const std::string& name, uint64_t size, Worth worth);
@@ -74,6 +80,7 @@ class LocalCache {
   void RemoveFiles(std::span<const Held> items);
 
   const std::shared_ptr<Disk> disk_;
+  const std::shared_ptr<const Keyring> keys_;
   std::once_flag listed_;
   std::atomic<bool> has_folder_ = false;
 

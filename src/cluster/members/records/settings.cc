@@ -34,7 +34,8 @@ Settings Settings::OfLog(LogId log) const {
           .era = 1,
           .history = HistoryPolicy{},
           .branches = branches,
-          .level = level};
+          .level = level,
+          .data_key = data_key};
 }
 
 void Settings::msgpack_unpack(const msgpack::object& packed) {
@@ -54,6 +55,7 @@ void ChangeSettings(Settings& settings, const std::function<void(Settings&)>& ch
   HARBOR_CHECK(settings.logs == before.logs && settings.generation == before.generation);
   HARBOR_CHECK(settings.version >= before.version && !settings.role.Is<roles::Branch>());
   HARBOR_CHECK(settings.level >= before.level);
+  HARBOR_CHECK(settings.data_key.value_or(KeyId{}) >= before.data_key.value_or(KeyId{}));
   if (!before.TakesEntries() && settings.TakesEntries()) ++settings.demotions;
   ReviewPact(before, settings);
   ReviewWhoIsAwaited(before, settings);

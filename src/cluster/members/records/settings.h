@@ -11,6 +11,7 @@
 #include "cluster/members/records/role.h"
 #include "cluster/members/records/user_record.h"
 #include "core/base/level.h"
+#include "core/cipher/key_id.h"
 #include "core/erasure/stripe.h"
 
 namespace harbor {
@@ -55,6 +56,9 @@ struct Settings {
   Added<Ruling> ended_pact;       // The latest that it has agreed, as the heir, never to use.
   Added<BrokenPact> broken_pact;  // Only on a primary, until either other site has ended it.
   Added<UserRecords> users;
+  // Nodes encrypt with it, and none joins without it. It never goes back. See
+  // core/cipher/keyring.h.
+  Added<KeyId> data_key;
 
   // Exactly one of these holds. Ask them, and do not compare roles.
   bool TakesWrites() const { return role.Is<roles::Primary>() || role.Is<roles::Branch>(); }
@@ -88,7 +92,7 @@ struct Settings {
         self.peers, cut_ms, self.demotions, self.followed, self.clock_steps_ms, self.primaries,
         self.kept, self.unseen, self.losses, state, self.leader, self.history, self.branches,
         self.level, self.awaited, self.reign_starts, self.renounced, self.peer_nodes, self.witness,
-        self.pact, self.ended_pact, self.broken_pact, self.users);
+        self.pact, self.ended_pact, self.broken_pact, self.users, self.data_key);
   }
 };
 

@@ -1,5 +1,7 @@
 #include "cluster/members/site/cluster.h"
 
+#include "core/cipher/keyring.h"
+
 namespace harbor {
 namespace {
 
@@ -7,8 +9,12 @@ constexpr Duration kFailureCountsFor = 5s;
 
 }  // namespace
 
-Cluster::Cluster(Network& network, MetaStore& meta, NodeId self, View view)
-    : network_(network), meta_(meta), self_(self), view_(std::move(view)) {
+Cluster::Cluster(Network& network, MetaStore& meta, NodeId self, View view, StripeKeys keys)
+    : network_(network),
+      meta_(meta),
+      self_(self),
+      view_(std::move(view)),
+      stripe_keys_(std::move(keys)) {
   NoteAllAges();
 }
 
@@ -31,6 +37,7 @@ void Cluster::Learn(const MetaStore::Record& record) {
 void Cluster::NoteMembersChanged() {
   ++members_version_;
   derived_ = {};
+  stripe_keys_.ring().Use(settings().data_key.value_or(KeyId{}));
 }
 
 void Cluster::NoteAges(const MetaStore::Record& record) {

@@ -15,7 +15,7 @@ namespace harbor {
 // This node's window on its cluster: the view, and calls to members.
 class Cluster {
  public:
-  Cluster(Network& network, MetaStore& meta, NodeId self, View view);
+  Cluster(Network& network, MetaStore& meta, NodeId self, View view, StripeKeys keys = {});
 
   Network& network() { return network_; }
   MetaStore& meta() { return meta_; }

@@ -1,0 +1,1 @@
+harbor_layer(cipher USES base)
