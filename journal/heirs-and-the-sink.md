@@ -3,9 +3,10 @@
 **Problem.** A grant covers one term, and each owner on the primary begins a new one. So after every move or failover there, a log's batches go to its one owner on DR until a receipt brings a new grant.
 [At full size](where-the-time-goes.md) that was one batch in 800, but 28% of the worst tenth of the ticks. The worst log's owner had 46% of its CPU stolen, and its commits took up to 1 s.
 
-The worst exposure is now a third lower, and lasts a third as long. **It is not gone.** The design that would end it is [modelled, and not built](#not-built-a-grant-that-an-heir-inherits).
+A first attempt made the change of term cheaper, which lowered the worst exposure by a third. The second [lets a grant cover a line of terms](#lines-of-terms), so that a move needs no owner on DR at all.
+The first still serves below level 4, and for a term that begins a line.
 
-## Measured
+## The first attempt, measured
 
 The simulator gives exact times: one log, a write every few milliseconds, a link of 40 ms, and `rs(2,2)` on 12 DR nodes. The log moves on the primary while its owner on DR is in trouble.
 Exposure is sampled each millisecond, from DR's answers as they leave. `sim_mirroring_test --gtest_also_run_disabled_tests --gtest_filter=NewTerm.*Table` prints the table.
@@ -53,36 +54,86 @@ A probe claims only what it had collected before it proved its ownership, and no
   - After 500 ms the source gave up on the door, and so never heard the receipt with the grant. Its next probe then waited for the sink's queue.
 - That a probe which need not commit would save a commit. The store must still come before the record, so it saves only the round trip that the two now share. Until the first commit was shared it made the worst case worse, since the first batch was then a small one.
 
-## Not built: a grant that an heir inherits
+## Lines of terms
 
 | Design | Commits of DR's owner before the first batch is safe | Objection |
 | --- | ---: | --- |
 | One record, as above | 3 | One node is still on the path. |
 | The heir goes on in its predecessor's term. | 0 | A term also records its owner's lead over the site's time, and the clock begins terms too. |
-| **A grant covers a term and its successors.** | 0 | Pieces must carry a term, and DR's owner and its heirs must adopt it. |
+| A grant and a watermark pass from owner to heir, through a relay's memory. | 0 | Seven rules, most of them about who may pass what to whom. It was modelled (`inherited_grant.pml` at 649ffac8), and not built. |
+| **A term says that it continues the last, and a grant covers such a line.** | 0 | Pieces must carry a term, and DR's owner and its heirs must adopt it. |
 
-`inherited_grant.pml` has the third. It holds in 1.8 million states, with three owners, three grants, losses, a site that is put back, takeovers on DR and a promotion. Each of nine weakenings fails.
+The third design needed memory as a proof that the site had not been put back, and then had to guard each way in which that memory travels. But the takeover already has such a proof: holders that have run since they opened the extents vouch for their ends.
+Written into the term, that becomes a fact about the entries, whoever ships them. **Any grant for a line is then good for any source that has that line,** from a receipt, a probe or its own disk. The landers' rules did not change at all.
 
-1. **A grant passes only from a log's owner to its direct heir,** through the memory of a running node. It comes with that owner's term, which must be the last in the directory that the heir found (`ANY_HOLDER`). Otherwise an heir in between may have lost entries, and the next would not know.
-2. **Only a sure takeover inherits** (`AFTER_LOSS`). One that accepted a loss, or had to ask its peers, goes to the sink.
-3. **A receipt's grant may be passed on only if the sink's last term is the source's own.** My first reasoning was that a site which is put back has no grant, since grants live in memory. That is wrong: it ships its old backlog first, and the receipt names the live grant (`ANY_RECEIPT`).
-   Nor is a receipt for a batch of its own term enough, since a former owner's repeat gets the grant of a fork (`OWN_BATCH`).
-4. **The heir goes on from the watermark that came with the grant,** and ships its predecessor's later entries again (`BASE_IS_END`).
-5. **A batch for the sink shows the grant that it has inherited.** Any other new term revokes, as today (`SINK_KEEPS`).
-6. **A piece carries its term, and the id of the one before.** DR's owner records the term before it stores the piece (`STORE_FIRST`). A revocation or a takeover takes pieces of terms that it has never heard of (`KNOWN_TERMS`).
-7. **DR's heir keeps the grant when it forgets an empty term** (`DROP_GRANT`). It can find the term again in the pieces. This undoes the rule above, so the two kinds of grant must be told apart.
+**The invariants.**
 
-| Where | The work |
+1. A line has one committed entry at each position. A takeover continues it only if running holders vouch for the directory being the last, for the ends of its extents, and for those of its streams. It takes the line of the last term, even an empty one.
+2. No entry is shown or stored on DR before its term. Only a term's first piece carries it, since a log cannot get past that piece.
+3. No watermark is inherited. An heir whose probe is late *guesses* where to begin, 150 ms before its end, and lands from there. A wrong guess repeats entries, or leaves some beyond a gap until the probe is answered.
+4. A stream leaves a grant only once it is closed, and all that it confirmed or showed is stored.
+
+`lines.pml` holds in 60,000 states, and in 103,000 with a grant that moves. Its twelve weakenings fail.
+
+**What the earlier model had left out.**
+
+| Question | Settled so |
 | --- | --- |
-| `log/format/grant.h`, `directory_state.cc` | A grant says that it covers successors, from level 4. A term may be added under such a grant. |
-| `log/commit/collection.h`, `log/landing/stream_records.cc` | A piece has its `Term` and the id before. `Collected` and `TakeFollowing` keep them. One copy for each record would do. |
-| `log/landing/landing_hold.cc`, `mirror/sink/peer_landing.cc` | Such a grant is open for any term. |
-| `log/owner/landed_entries.cc` | It records a piece's term before it shows the piece, since reads and dates need it. It moves the grant to the heir's streams later, off the path. |
-| `log/takeover/landed_tail.cc`, both openings | They add the terms of what they collect. Below full width that is in memory only. |
-| `mirror/sink/sink.cc`, `mirror/wire/messages.h` | A batch names its inherited grant. The sink then adds the term without a revocation. |
-| `mirror/wire/relay_messages.h`, `mirror/relay` | A base has the whole grant and its owner's term. An heir asks for it. In a planned move the former owner hands it over. |
-| `mirror/source/shipper.cc`, `peer_progress.cc`, `batches_in_flight.cc` | A conversation may begin with an inherited grant and watermark, while its probe runs beside it. |
-| `testkit/simulator` | `GrantWatch` follows terms. Faults: a relay that outlives a loss, and a twin site. |
+| A change of the primary's role, filter or level | A promotion begins a line. The stored grant counts only under the settings' version of its use, and is stored with its filter. |
+| A relaying standby | It ships lines like any source. It stores no grant, and only a log's origin is told one by a probe. |
+| A stream that loses data | There is no inherited watermark to outlive it. |
+| Times that go back across terms | No lander checks that within a term either. A line has one writer at a time, whose times never fall. The simulator now checks it. |
+| A new term brought DR its source's time first. | A new spell begins a line, so it still does. Within a spell, a lead that DR has heard allows for the term's setback. |
+| The origin's addresses, which each term renewed | A check-in renews them, under the grant. |
 
-**Not modelled.** A change of the primary's role, filter or level must end the inheritance, as it ends a relay's answers. A relaying standby must inherit nothing. A stream that loses data voids the grant, but an inherited watermark would outlive that until the probe.
-The sink also checks that times do not go back across terms, which no lander can. And a new term would no longer bring DR's owner its source's time first, which expiry may rely on.
+**The grant must follow the heir,** or a node with many logs would send to as many landers. A revocation would only have put the three commits off. So the grant gains the new streams, the source changes over, and the former ones are dropped.
+
+### Every way to DR's owner
+
+`harbor_stage_seconds` now counts them apart.
+
+| Reason | Stage | Now |
+| --- | --- | --- |
+| A move or a failover on the primary | `sink_trip_new_line` | Ended, unless no running holder vouches for it. |
+| A term of the clock: a new ruler or date | The same | Ended, but after an outage of unknown length. |
+| Each conversation began with no grant: after a move, 5 s without an entry, the 10 s rule, or any error. | `sink_trip_no_grant` | Ended. The probe's answer has the grant. |
+| No lander is connected yet. | `sink_trip_no_lander` | Ended, where the node has a door. |
+| The site's streams change. | `sink_trip_not_landed` | Ended. The grant moves. |
+| DR's owner moves or dies. | | It never was one: the landers keep the grant open. |
+| A lander has moved, and its grant is not open yet. Or both are very late. | `sink_trip_not_landed` | Stays. The other lander takes the batch too. |
+| DR's settings change, or DR is unsound or far behind. | The same, and then `sink_trip_no_grant` | Stays: the sink must be able to refuse. |
+| A batch above 192 KiB, or a log above 1 MiB/s | `sink_trip_bulk` | Stays by choice. A late one that fits is landed too. |
+
+### Measured
+
+The same table, at level 4, for six runs each. No run had any time above 100 ms.
+
+| DR's owner | Worst exposure after the first attempt, ms | With lines |
+| --- | ---: | ---: |
+| Healthy | 41 to 62 | 30 to 34 |
+| Each of its blocks takes 50 ms more | 301 to 419 | 28 to 34 |
+| 200 ms more | 1,204 to 1,217 | 30 to 37 |
+| Each of its calls takes 50 ms more | 410 to 461 | 30 to 33 |
+| It is paused for 2 s | 545 to 558 | 30 to 33 |
+
+On real processes, a log's owner on the primary was stopped, and 250 ms later its owner on DR. That was `bench/stall_lag.py`'s pair at half its rate, in memory, on 12 cores of a crowded machine, in turns, twice four times.
+
+| | 54623583 | With lines |
+| --- | --- | --- |
+| Exposure's peak, ms | 611, 419, 487, 779; 634, 529, 547, 516 | 73, 44, **511**, 51; 112, 44, 51, 38 |
+| Batches that DR's owner confirmed, of about 11,500, with the moves back | 87; 84 | 0; 0 |
+
+**The 511 was not traced.** The stopped DR node may also have been the heir's door or first lander, and a node that has shipped nothing yet hedges only after 250 ms. Or the stopped owner had writes that it had not shipped.
+
+### What failed
+
+- **Using the probe's grant in every conversation.** The 10 s rule then landed the missing batch again, where it used to send it to the sink, and a test of that last resort failed. A sink that lacks what was confirmed now gets the first batch itself.
+  A thin link also caught up 4% too slowly after a cut, so a backlog of 2 s begins at the sink too. Why that helps was not traced.
+- **The grant in every check-in's answer.** Leaving it out also let that thin link pass, so it is asked for every 2 s.
+- **The door for every first batch.** On a link of 700 ms each way it made 14% copies, where 12% are allowed. Only a conversation that begins with the grant of its own line uses it.
+
+### Left
+
+- **The heir's watermark still waits for DR's owner,** so with both owners silent the *owner* figure is as before. A relay goes on answering for up to 5 s, since the grant is the same.
+- **DR trusts the line.** If running holders vouch wrongly, DR can mix two forks, where it used to refuse the second. The heir's next probe then reports a fork. A term's id on every piece would stop the mixing, and was left out.
+- A predecessor that lagged by more than 150 ms leaves a gap, and its heir's head start then gains nothing.

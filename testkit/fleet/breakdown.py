@@ -9,7 +9,9 @@ from .causes import Causes
 from .outputs import Outputs, percentile
 
 STAGES = {"primary": ("loop_delay", "row_fetch", "stream_trip", "commit", "disk_sync", "clock_wait",
-                      "ship_wait", "lander_trip", "sink_trip"),
+                      "ship_wait", "lander_trip", "sink_trip", "sink_trip_bulk",
+                      "sink_trip_no_grant", "sink_trip_new_line", "sink_trip_no_lander",
+                      "sink_trip_not_landed"),
           "dr": ("loop_delay", "row_fetch", "sink_wait", "commit", "disk_sync")}
 CPU_STATES = {"user": "Computing, in programs", "system": "In the kernel, with sending",
               "stolen": "Stolen by the hypervisor", "iowait": "Idle, with the disk busy",

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "log/commit/collection.h"
+#include "testkit/simulator/line_watch.h"
 #include "testkit/simulator/verdict.h"
 
 namespace harbor::simulate {
@@ -19,10 +20,12 @@ class GrantWatch {
   void SawPromise(LogId log, Position position);
   // A test has let the log go back.
   void PromiseAtMost(LogId log, Position position);
-  // In the log's own stripes, or in a seed.
+  // In a seed.
   void SawStored(LogId log, Position last);
+  // In the log's own stripes.
+  void SawStored(LogId log, const Chunk& chunk);
   // A record in that directory left its log with this grant, or with none.
-  void SawGrant(const CopyId& directory, const Grant& grant);
+  void SawGrant(const CopyId& directory, const Grant& grant, const History& history);
   void SawPiece(const CopyId& extent, Position record, const Piece& piece);
   void SawTrim(LogId stream, Position through);
   // An operator has given up data, so promises are void from now on.
@@ -40,12 +43,17 @@ class GrantWatch {
     CopyId directory;  // The latest. A slow holder may complete a stripe of an earlier one.
     Grant grant;       // In that one.
     std::set<std::pair<GrantId, LogId>> ever_named;
+    LineWatch line;          // Under that grant, if it is a standby's.
+    bool has_moved = false;  // To other streams.
   };
   using Batch = std::tuple<LogId, GrantId, Position>;  // With its last position.
   struct Record {
     CopyId extent;  // A stripe that was given up is written again in a later one.
     std::set<Batch> batches;
   };
+
+  void Require(LogId log, const LineWatch::Wrong& wrong);
+  void RequireInReach(LogId log);
 
   Verdict& verdict_;
   const std::string site_;

@@ -6,6 +6,7 @@ from test_model import check
 
 HANDOFFS = "--model=landing POSITIONS=1 STREAMS=1"
 GAPS = "--model=landing OWNERS=1 EPOCHS=1"
+MOVES = "lines MOVES OWNERS=2"
 
 
 @pytest.mark.parametrize("defines", [HANDOFFS, GAPS])
@@ -33,7 +34,7 @@ def test_weakened_grants_fail(defines):
     assert "nothing_lost fails" in found or "no_stale_read fails" in found
 
 
-@pytest.mark.parametrize("model", ["new_term", "inherited_grant"])
+@pytest.mark.parametrize("model", ["new_term", "lines", MOVES])
 def test_a_change_of_term_holds(model):
     assert "no property fails" in check(f"--model={model}")
 
@@ -46,15 +47,18 @@ def test_a_change_of_term_holds(model):
         "new_term ENTRY_FIRST",
         "new_term OFFER_EARLY",
         "new_term KEEP_GRANT",
-        "inherited_grant AFTER_LOSS",
-        "inherited_grant ANY_HOLDER",
-        "inherited_grant ANY_RECEIPT",
-        "inherited_grant OWN_BATCH",
-        "inherited_grant BASE_IS_END",
-        "inherited_grant SINK_KEEPS",
-        "inherited_grant STORE_FIRST",
-        "inherited_grant KNOWN_TERMS",
-        "inherited_grant DROP_GRANT",
+        "lines ALWAYS_CONTINUE",
+        "lines LINE_OF_ENTRY",
+        "lines ANY_LINE",
+        "lines SINK_KEEPS",
+        "lines SHOW_FIRST",
+        "lines HEIR_NO_TERMS",
+        "lines DROP_GRANT",
+        "lines GUESS_IS_MARK",
+        f"{MOVES} DROP_OPEN",
+        f"{MOVES} DROP_BEYOND_GAP",
+        f"{MOVES} DROP_UNSTORED",
+        f"{MOVES} SHOW_LATE",
     ],
 )
 def test_a_weakened_change_of_term_fails(defines):

@@ -57,6 +57,7 @@ class Player {
         history_(trail.history) {
     for (Term& term : history_.terms) {
       term.id = IdThatTellsTheSame(term.id, Mix(Raw(term.id) ^ Raw(restoring.id)));
+      term.continues.reset();
       LearnLengths(term.gaps, trail.history.terms.back().gaps);
       term.founder = restoring.id;
       term.tags = {kBackupAsSource};

@@ -51,6 +51,13 @@ bool IsSilence(const Result<Collected>& answer) {
 
 }  // namespace
 
+void Collected::Add(const Piece& piece) {
+  chunks.push_back(piece.chunk);
+  if (!piece.begins) return;
+  if (!terms) terms.emplace();
+  terms->push_back(*piece.begins);
+}
+
 Task<Collected> CollectOnce(Cluster& cluster, Collect request) {
   return CollectThrough(cluster, std::nullopt, std::move(request));
 }

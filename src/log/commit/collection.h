@@ -15,7 +15,10 @@ struct Piece {
   GrantId grant;
   uint32_t raw_bytes = 0;  // Once decompressed.
   Chunk chunk;
-  HARBOR_FIELDS(log, grant, raw_bytes, chunk);
+  // The packed Term, if the chunk has the first entry of one that continues the grant's line. A log
+  // gets to none of that term's entries but through this one, or through its sink.
+  Added<Bytes> begins;
+  HARBOR_FIELDS(log, grant, raw_bytes, chunk, begins);
 };
 
 // A piece on its way into a stream. Whoever makes one vouches that its chunk can be read.
@@ -53,7 +56,10 @@ struct Collected {
   std::optional<std::vector<Chunk>> unsure;
   bool writable = false;
   Mishaps mishaps;
-  HARBOR_FIELDS(context, open, chunks, is_void, unsure, writable, mishaps);
+  Added<std::vector<Bytes>> terms;  // That those chunks begin, as Piece has them.
+
+  void Add(const Piece& piece);
+  HARBOR_FIELDS(context, open, chunks, is_void, unsure, writable, mishaps, terms);
 };
 
 // Fetches what has landed under a grant, frees what the log has stored, and opens or closes the

@@ -73,6 +73,12 @@ Future<> Directory::Commit(Edit edit, std::vector<Draft> drafts) {
   return queue_.back().committed.future();
 }
 
+void Directory::ShowLandedTerm(const Term& term) {
+  HARBOR_CHECK(!context_.writable());
+  state_->Apply({.term = term});
+  changed_.Notify();
+}
+
 Task<> Directory::RecordMark() {
   const auto turn = co_await moving_pointer_.Lock();
   // Otherwise the writer is in a new extent, which may not have all of its snapshot yet.

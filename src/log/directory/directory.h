@@ -25,6 +25,10 @@ class Directory {
   // held until then, even if the caller gives up.
   Future<> Commit(Edit edit, std::vector<Draft> drafts = {});
 
+  // For a log that serves only reads, and so commits nothing. The term is committed in a landing
+  // stream, where the next takeover finds it again.
+  void ShowLandedTerm(const Term& term);
+
   // Whether no edit or move is under way.
   bool IsIdle() const { return queue_.empty() && !move_now_; }
 

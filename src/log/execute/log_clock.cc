@@ -254,6 +254,8 @@ Task<> LogClock::Align() {
                site().base().id};
   term.ruler = ruler;
   if (ruler != LastTerm().ruler) term.ruler_after_ms = entries_.end().time_ms;
+  // A standby learns the time of a new spell with the first batch that its sink takes.
+  if (term.spell() == LastTerm().spell()) term.continues = OwnLine(state);
   const TermId id = term.id;
   const Instant last_passed_at = EndSeenAt() + kMostEarly;
   co_await directory_.Commit({.term = std::move(term)}).Get();

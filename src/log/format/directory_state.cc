@@ -141,8 +141,10 @@ void ApplyPeerEvidence(DirectoryState& state, const Edit& edit) {
 
 std::vector<Holder> DirectoryState::Apply(const Edit& edit) {
   // Each of these may make the sink refuse what a lander would confirm.
-  HARBOR_CHECK(!grant || !(edit.settings || edit.origin || edit.seed || edit.rewind_to));
-  HARBOR_CHECK(!grant || !edit.term || grant.is_own());
+  HARBOR_CHECK(!grant || !(edit.settings || edit.seed || edit.rewind_to));
+  HARBOR_CHECK(!grant || !edit.origin ||
+               (edit.origin->name == origin.name && edit.origin->filter == origin.filter));
+  HARBOR_CHECK(!grant || !edit.term || grant.is_own() || edit.term->line() == grant.term);
   Loose loose;
   if (edit.grant) grant = *edit.grant;
   if (edit.settings) settings = *edit.settings;

@@ -19,12 +19,12 @@ struct GrantId {
 // whatever order, they cannot fork. While a log's directory has a grant, the log goes on in those
 // streams.
 //
-// A standby's grant is for one term. Whatever could make its sink refuse a batch revokes it first.
-// An own grant has no term, and is for all that the owner of its epoch writes.
-// testkit/model/landing.pml and own_grant.pml check the rules.
+// A standby's grant is for one line of terms. Whatever could make its sink refuse a batch revokes
+// it first. An own grant has no line, and is for all that the owner of its epoch writes.
+// testkit/model/landing.pml, lines.pml and own_grant.pml check the rules.
 struct Grant {
   GrantId id;
-  TermId term{};
+  TermId term{};               // That begins the line.
   std::vector<LogId> streams;  // Empty if there is no grant.
   // For each stream, the epoch up to which its mishaps do not count. No earlier lander had a batch
   // of it, or a standby's heir has asked its source since. Empty in the grants of 0.3.0.

@@ -7,6 +7,11 @@
 namespace harbor {
 
 // A stretch of a log written by one owner in one cluster.
+//
+// A *line* is a run of terms in which each owner was sure to have all that the one before it had
+// committed, and to be its only heir. Invariant: a line has one committed entry at each position,
+// so whoever ships its entries, in whatever order, they cannot fork. testkit/model/lines.pml checks
+// that, and what rests on it.
 struct Term {
   Position first = 0;
   TermId id{};
@@ -24,7 +29,10 @@ struct Term {
   Gaps gaps;                  // All before its entries, as far as they were measured when it began.
   RulerId ruler{};            // By which its entries took their times, and waited to be shown.
   WallMs ruler_after_ms = 0;  // The time of the last entry before the log changed to that ruler.
+  Added<TermId> continues;    // The line, unless this term begins it. From level 4.
 
+  // A line has the id of its first term.
+  TermId line() const { return continues.value_or(id); }
   // Earlier releases named no spell, and had one for a whole history.
   SpellId spell() const { return gaps.spell != SpellId{} ? gaps.spell : SpellId{Raw(founder)}; }
   // Of a deadline, in the log's time.
@@ -32,7 +40,7 @@ struct Term {
   // When an entry of this time was written.
   WallMs DateOf(WallMs time_ms) const { return time_ms - lead_ms + date_lead_ms; }
   HARBOR_FIELDS(first, id, founder, era, tags, stamp, lead_ms, date_lead_ms, doubted_ms, base,
-                retired, retired, gaps, ruler, ruler_after_ms);
+                retired, retired, gaps, ruler, ruler_after_ms, continues);
 };
 
 // A term's id is random and odd, unless it *names a loss*: an operator gave up entries that came

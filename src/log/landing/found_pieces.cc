@@ -67,7 +67,7 @@ Task<Collected> FoundPieces::AnswerOnceRead(Collect request) {
                    .mishaps = MishapsToTell(mishaps_, ancestors_, request.since)};
   for (const auto& [piece, record] : pieces_) {
     const bool is_news = piece.grant == request.grant && piece.chunk.last > request.shown;
-    if (piece.log == request.log && is_news) answer.chunks.push_back(piece.chunk);
+    if (piece.log == request.log && is_news) answer.Add(piece);
   }
   DropRepeats(answer.chunks);
   co_return answer;

@@ -12,7 +12,7 @@ constexpr Duration kLeastRepeat = 10ms;
 // An owner that is still opening the log ignores reminders, and at a restart thousands are.
 constexpr Duration kLongestRepeat = 2s;
 
-size_t MemoryOf(const Piece& piece) { return piece.chunk.bytes.size() + 2 * sizeof(Piece); }
+size_t MemoryOf(const Piece& piece) { return BytesInRecord(piece) + sizeof(Piece); }
 // Tiny pieces count for their overhead, so that their number is bounded too.
 size_t RawMemoryOf(const Piece& piece) { return piece.raw_bytes + 2 * sizeof(Piece); }
 
@@ -85,9 +85,7 @@ Collected LandingHold::Answer(const Collect& request) const {
   answer.is_void = log.voided == request.grant;
   HARBOR_CHECK(!(answer.open && answer.is_void));
   for (const auto& [piece, record] : log.pieces) {
-    if (piece.grant == request.grant && piece.chunk.last > request.shown) {
-      answer.chunks.push_back(piece.chunk);
-    }
+    if (piece.grant == request.grant && piece.chunk.last > request.shown) answer.Add(piece);
   }
   DropRepeats(answer.chunks);
   return answer;

@@ -12,7 +12,9 @@ namespace harbor {
 using StoredPieces = std::vector<std::pair<Piece, Position>>;
 
 // The most that it adds to a record.
-inline size_t BytesInRecord(const Piece& piece) { return piece.chunk.bytes.size() + sizeof(Piece); }
+inline size_t BytesInRecord(const Piece& piece) {
+  return piece.chunk.bytes.size() + (piece.begins ? piece.begins->size() : 0) + sizeof(Piece);
+}
 
 // Keeps a record that is being filled within kMaxRecordBytes. Any one piece fits an empty record.
 class RecordRoom {

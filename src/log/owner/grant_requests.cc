@@ -6,11 +6,13 @@ bool GrantRequests::MayGrant() const {
   const DirectoryState& state = directory_.state();
   // `recover` looks only in the log's own extents for signs of a later owner.
   return context_.writable() && IsWhole(state, entries_.last()) &&
-         entries_.stored() > state.trimmed.position && HasStoredLastTerm();
+         entries_.stored() > state.trimmed.position &&
+         state.history.terms.back().first <= entries_.stored();
 }
 
-bool GrantRequests::HasStoredLastTerm() const {
-  return directory_.state().history.terms.back().first <= entries_.stored();
+bool GrantRequests::HasStoredLastLine() const {
+  const History& history = directory_.state().history;
+  return history.TimesAt(entries_.stored()).line() == history.terms.back().line();
 }
 
 Task<> GrantRequests::StoreAndDropGrant() {

@@ -15,8 +15,8 @@ class GrantRequests {
 
   // Whether the log's own extents have enough for it to go on in streams.
   bool MayGrant() const;
-  // Whether they have an entry of its last term. A standby's takeover forgets a term that has none.
-  bool HasStoredLastTerm() const;
+  // Whether they have an entry of its last line. A standby's takeover forgets a line that has none.
+  bool HasStoredLastLine() const;
   GrantId next_id() const { return {context_.claim.epoch(), next_serial_}; }
   // Stores all that the log has, and then takes the grant out of the directory. Nothing more may
   // be shown under it from the call on.

@@ -38,11 +38,13 @@ LandedEntries::LandedEntries(LogContext& context, Directory& directory, LogEntri
       arrears_(arrears),
       requests_(context, directory, entries, proof),
       own_(context, directory, entries, requests_, turn),
-      offered_(grant() && !grant().is_own()),
       catching_up_([this] { return CatchUpOnce(); }),
       storing_(context.CloseOnError()),
       scope_(context.CloseOnError()) {
+  // One that is moving may not be open at its new streams.
+  if (!grant().is_own() && StreamsToOffer() == grant().streams) offered_ = grant().streams;
   scope_.Spawn(Run());
+  scope_.Spawn(KeepGrantMoving());
   scope_.Spawn(RevokeWhenDue());
 }
 
@@ -108,14 +110,48 @@ void LandedEntries::Remind(LogId stream) {
       cluster.Call(cluster.view().OwnerOf(stream).node, RequestFor(stream, Round::kBackground));
 }
 
+Grant LandedEntries::Offered() const {
+  // A takeover drops a grant with its empty line, so nothing may land under it yet.
+  if (offered_.empty() || !MayLand() || !requests_.HasStoredLastLine()) return {};
+  if (offered_ == grant().streams) return grant();
+  return {grant().id, grant().term, offered_};
+}
+
 Grant LandedEntries::Offer() {
   HARBOR_CHECK(turn_.locked() && !revoking_);
-  if (!MayLand()) return {};
-  // A takeover drops a grant with its empty term, so nothing may land under it yet.
-  if (offered_) return requests_.HasStoredLastTerm() ? grant() : Grant{};
-  wants_grant_ = true;
-  work_.Notify();
-  return {};
+  if (offered_.empty() && MayLand()) {
+    wants_grant_ = true;
+    work_.Notify();
+  }
+  return Offered();
+}
+
+bool LandedEntries::Covers(const Term& term) const {
+  return grant() && !grant().is_own() && grant().id != drained_ && term.line() == grant().term;
+}
+
+// It goes on if its caller gives up, since the next term must not be judged by a history that is
+// about to change.
+Future<> LandedEntries::AddCoveredTerm(Term term) {
+  return Start(scope_, RecordCoveredTerm(std::move(term)));
+}
+
+Task<> LandedEntries::RecordCoveredTerm(Term term) {
+  const auto one_at_a_time = co_await adding_term_.Lock();
+  if (!Covers(term) || !IsNewTo(directory_.state().history, entries_.last(), term)) co_return;
+  if (!context_.writable()) co_return directory_.ShowLandedTerm(term);
+  // Reads would wait for the nodes. An heir that serves only reads need not.
+  const auto close_if_too_few = [this] {
+    if (!context_.LacksNodes()) return;
+    CloseLog(Error(Fault::kNotOwner, "too few nodes are up to record a term that has landed"));
+  };
+  close_if_too_few();
+  const Future<> recorded = directory_.Commit({.term = std::move(term)});
+  while (!recorded.ready()) {
+    co_await directory_.changed().WaitFor(kGrantRetryInterval);
+    if (!recorded.ready()) close_if_too_few();
+  }
+  co_await recorded.Get();
 }
 
 Task<> LandedEntries::Revoke() {
@@ -141,7 +177,7 @@ Task<> LandedEntries::BeginTerm(Edit edit) {
 // Three edits in one record, each of which a release before this can replay.
 Task<> LandedEntries::ReplaceGrant(Edit new_term) {
   HARBOR_CHECK(drained_ == grant().id && entries_.stored() == entries_.last());
-  const TermId term = new_term.term->id;
+  const TermId term = new_term.term->line();
   std::vector<LogId> streams = SharedStreamsFor(context_.cluster.view(), sender_);
   // An heir of an earlier release would forget an empty term, and keep its grant.
   const bool may_grant =
@@ -182,7 +218,7 @@ Task<> LandedEntries::EndRevocation(Task<> record) {
 
 Task<> LandedEntries::Drain() {
   revoking_ = true;
-  offered_ = false;
+  offered_.clear();
   co_await CollectAll(Round::kLinearizable);
   // What lands later has no receipt, and once the grant is gone no heir would find it.
   drained_ = grant().id;
@@ -236,7 +272,7 @@ Task<> LandedEntries::RevokeWhenDue() {
     const std::tuple present(grant().id, context_.cluster.members_version(),
                              view.OwnerOf(grant().streams.front()).node,
                              view.OwnerOf(grant().streams.back()).node);
-    if (MayLand() && (present == found_fit || !NamesOtherStreams())) {
+    if (MayLand() && (MayMoveGrant() || present == found_fit || !NamesOtherStreams())) {
       found_fit = present;
       continue;
     }
@@ -257,7 +293,7 @@ Task<> LandedEntries::Run() {
     reminded_ = false;
     const NodeId sender = sender_;
     const std::vector<LogId> streams =
-        grant() ? grant().streams : SharedStreamsFor(context_.cluster.view(), sender);
+        grant() ? StreamsToCollect() : SharedStreamsFor(context_.cluster.view(), sender);
     const bool all_answered = co_await CollectFrom(streams, Round::kBackground);
     // A stream that was never created could not be taken over below full width, and so nor could
     // this log.
@@ -275,7 +311,7 @@ bool LandedEntries::MayGrant() const {
 Task<> LandedEntries::MakeGrant(NodeId sender, std::vector<LogId> streams) {
   const auto turn = co_await turn_.Lock();
   if (grant() || !MayGrant()) co_return;
-  co_await RecordGrant(directory_.state().history.terms.back().id, sender, std::move(streams))
+  co_await RecordGrant(directory_.state().history.terms.back().line(), sender, std::move(streams))
       .Get();
   reminded_ = true;
 }
@@ -290,7 +326,7 @@ Future<> LandedEntries::RecordGrant(TermId term, NodeId sender, std::vector<LogI
 }
 
 Collect LandedEntries::RequestFor(LogId stream, Round round) {
-  const bool live = !grant().is_own() && !revoking_ && MayLand();
+  const bool live = !grant().is_own() && !revoking_ && MayLand() && !IsLeaving(stream);
   const Duration interval = context_.options.store_interval;
   const Duration period = interval * (context_.node->HasManyLogs() ? 2 : 1);
   const Instant together = NextTickOfNode(context_.cluster.self(), period, Now() + interval / 8);
@@ -311,6 +347,7 @@ void LandedEntries::HeedDoubt(LogId stream, Epoch doubted_in) {
 
 Task<bool> LandedEntries::CollectFrom(std::vector<LogId> streams, Round round) {
   const Grant asked = grant();
+  const std::shared_ptr<Empty> under_way = collecting_;
   const auto collect = round == Round::kLinearizable ? CollectUntilAnswered : CollectOnce;
   Gather<Collected> answers;
   for (size_t i = 0; i < streams.size(); ++i) {
@@ -320,6 +357,7 @@ Task<bool> LandedEntries::CollectFrom(std::vector<LogId> streams, Round round) {
   size_t open = 0;
   bool at_full_width = true;
   std::vector<Chunk> pool;
+  LandedTerms terms;
   while (auto answer = co_await answers.Next()) {
     if (answer->result.Is(Fault::kFenced)) *answer->result;
     if (asked && !asked.is_own() && Voids(answer->result, asked, streams[answer->tag])) {
@@ -335,13 +373,16 @@ Task<bool> LandedEntries::CollectFrom(std::vector<LogId> streams, Round round) {
     at_full_width &= collected.writable;
     requests_.NoteLander(streams[answer->tag], collected.context);
     context_.unsure.NoteAnswer(streams[answer->tag], collected.context, collected.unsure);
+    NoteTerms(collected, terms);
     std::ranges::move(collected.chunks, std::back_inserter(pool));
     // What lands under an own grant after its takeover may be unknown to a later heir.
-    if (grant() == asked && !asked.is_own()) {
-      co_await Absorb(TakeFollowing(pool, entries_.last()), at_full_width);
+    if (grant().id == asked.id && !asked.is_own()) {
+      co_await Absorb(TakeFollowing(pool, entries_.last()), terms, at_full_width);
     }
   }
-  if (asked && open == streams.size() && grant() == asked && !revoking_) offered_ = true;
+  if (asked && !asked.is_own() && open == asked.streams.size() && grant() == asked && !revoking_) {
+    offered_ = StreamsToOffer();
+  }
   if (answered == streams.size()) unserved_since_.reset();
   if (answered < streams.size() && asked && grant() == asked && !unserved_since_) {
     unserved_since_ = Now();
@@ -349,12 +390,18 @@ Task<bool> LandedEntries::CollectFrom(std::vector<LogId> streams, Round round) {
   co_return answered == streams.size();
 }
 
-Task<> LandedEntries::Absorb(std::vector<Chunk> chunks, bool at_full_width) {
+Task<> LandedEntries::Absorb(std::vector<Chunk> chunks, const LandedTerms& terms,
+                             bool at_full_width) {
+  const GrantId under = grant().id;
+  // No entry is shown, or stored, before its term.
+  for (const auto& [first, term] : terms) {
+    if (chunks.empty() || first > chunks.back().last || grant().id != under) break;
+    if (first > entries_.last()) co_await AddCoveredTerm(term).Get();
+  }
   size_t bytes = 0;
   for (const Chunk& chunk : chunks) {
     bytes += chunk.bytes.size();
   }
-  const GrantId under = grant().id;
   // Keys are unsure by whole runs.
   auto unpack = [chunks = std::move(chunks), may_join = !context_.unsure.since()]() mutable {
     std::vector<Unpacked> unpacked = UnpackChunks(std::move(chunks));

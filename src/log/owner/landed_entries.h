@@ -1,6 +1,7 @@
 #pragma once
 
 #include "log/commit/applier.h"
+#include "log/commit/landed_terms.h"
 #include "log/owner/arrears.h"
 #include "log/owner/own_grant.h"
 
@@ -29,8 +30,17 @@ class LandedEntries {
 
   // The next grant names the streams of the node that sent the last batch.
   void NoteSender(NodeId sender) { sender_ = sender; }
-  // The grant that a source may use, if there is one. If not, one is made soon. Needs the turn.
+  // The present one moves to that node's streams, which takes some seconds and stops no batch.
+  void MoveGrantTo(NodeId sender) { granted_for_ = sender; }
+  // The grant that a source may use, if there is one, with the streams that it should use.
+  Grant Offered() const;
+  // The same, and if there is none, one is made soon. Needs the turn.
   Grant Offer();
+  // Whether the grant covers this term, which then needs no revocation.
+  bool Covers(const Term& term) const;
+  // Adds such a term, which begins just after an entry that the log has or is committing, unless it
+  // has that term.
+  Future<> AddCoveredTerm(Term term);
   // Closes the grant, stores all that has landed, and records that. Waits for the landers. Needs
   // the turn. If it fails, the log closes.
   Task<> Revoke();
@@ -57,6 +67,12 @@ class LandedEntries {
 
  private:
   enum class Round : uint8_t { kBackground, kLinearizable };
+  // Streams that a grant still names, and is about to drop.
+  struct Leaving {
+    GrantId grant;
+    std::vector<LogId> streams;  // They are asked to close.
+    bool are_drained = false;    // The log shows all that they confirmed, and takes no more.
+  };
 
   const Grant& grant() const { return directory_.state().grant; }
   Task<> Run();
@@ -69,18 +85,28 @@ class LandedEntries {
   bool MayLackALander() const;
   Task<> RevokeWhenDue();
   Task<> Drain();
+  Task<> RecordCoveredTerm(Term term);
   Task<> ReplaceGrant(Edit new_term);
   Task<> OrCloseLog(Task<> step);
   Task<> EndRevocation(Task<> record);
   [[noreturn]] void CloseLog(const Error& reason);
   Task<> CatchUpOnce();
   // Yields whether every lander answered.
-  Task<bool> CollectAll(Round round) { return CollectFrom(grant().streams, round); }
+  Task<bool> CollectAll(Round round) { return CollectFrom(StreamsToCollect(), round); }
+  std::vector<LogId> StreamsToCollect() const;
   Task<bool> CollectFrom(std::vector<LogId> streams, Round round);
   void HeedDoubt(LogId stream, Epoch doubted_in);
   Collect RequestFor(LogId stream, Round round);
-  Task<> Absorb(std::vector<Chunk> chunks, bool at_full_width);
+  Task<> Absorb(std::vector<Chunk> chunks, const LandedTerms& terms, bool at_full_width);
   Task<> UntilReached(Position position);
+
+  // These are in moving_grant.cc.
+  bool MayMoveGrant() const;
+  bool IsLeaving(LogId stream) const;
+  std::vector<LogId> StreamsToOffer() const;
+  Task<> KeepGrantMoving();
+  Task<> AddStreams(std::vector<LogId> wanted);
+  Task<> DropFormerStreams();
 
   LogContext& context_;
   Directory& directory_;
@@ -91,11 +117,15 @@ class LandedEntries {
   Arrears& arrears_;
   std::map<LogId, Epoch> doubts_heeded_;  // Of each stream, below full width.
   NodeId sender_{};
-  std::optional<NodeId> granted_for_;  // The sender whose streams this owner has granted.
+  std::optional<NodeId> granted_for_;  // The sender whose streams the grant is to name.
   GrantRequests requests_;
   OwnGrant own_;
-  bool offered_ = false;
+  std::vector<LogId> offered_;  // The streams that a source may use, once all were open.
   bool revoking_ = false;
+  Leaving leaving_;
+  // Each collection holds a copy of the one that was here when it began.
+  std::shared_ptr<Empty> collecting_ = std::make_shared<Empty>();
+  Mutex adding_term_;
   GrantId drained_;  // The last grant from which nothing more may be absorbed.
   GrantId voided_;   // The last that a lander has called void.
   // Entries through here may have come from a lander below full width, which shows torn stripes.

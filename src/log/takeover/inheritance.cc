@@ -120,6 +120,12 @@ Task<Look> LookFurther(LogContext& context, Intent intent, const AskPeers& ask_p
   co_return look;
 }
 
+bool IsVouchedThroughout(const Look& look) {
+  // These stand in for the streams' word, and may be of an owner that was in doubt of it.
+  const Pointer::Ends& ends = *look.found.pointer->ends;
+  return look.vouched && look.streams.vouched && !ends.grant_is_spent && !ends.landed;
+}
+
 Loss LossOfEnd(const Look& look) {
   const Evidence& evidence = look.evidence;
   if (look.streams.lost && evidence.end >= evidence.mark) {
@@ -170,6 +176,7 @@ Task<Inheritance> Inherit(LogContext& context, Intent intent, AskPeers ask_peers
     if (!Waits(decision)) context.standing.Become(Standing::Searching{});
     switch (decision) {
       case Decision::kKeep:
+        look.found.is_unbroken = IsVouchedThroughout(look);
         co_return std::move(look.found);
       case Decision::kCutBack: {
         const Position end = CutBack(look.found);

@@ -1,6 +1,6 @@
 #include "log/takeover/landed_tail.h"
 
-#include "log/commit/collection.h"
+#include "log/commit/landed_terms.h"
 #include "log/format/landed_ends.h"
 #include "log/takeover/recovered_streams.h"
 
@@ -84,6 +84,7 @@ Task<StreamsWord> CollectLanded(LogContext& context, Intent intent, Inheritance&
   }
   StreamsWord word;
   std::vector<Chunk> pool;
+  LandedTerms terms;
   while (answers.pending() > 0) {
     if (auto answer = co_await answers.Next(Now() + kReportInterval)) {
       Collected& collected = *answer->result;
@@ -96,6 +97,7 @@ Task<StreamsWord> CollectLanded(LogContext& context, Intent intent, Inheritance&
       } else {
         TakeUpDoubt(word, state.grant, stream, collected);
       }
+      NoteTerms(collected, terms);
       std::ranges::move(collected.chunks, std::back_inserter(pool));
     } else if (!context.standing.HasLost()) {
       context.standing.Become(SearchAwaiting(awaited));
@@ -108,6 +110,11 @@ Task<StreamsWord> CollectLanded(LogContext& context, Intent intent, Inheritance&
   // The streams may have freed what a stripe holds that only seems unsure.
   std::ranges::move(pool, std::back_inserter(landed));
   found.landed = TakeFollowing(landed, state.SealedEnd().position);
+  for (const auto& [first, term] : terms) {
+    if (first <= found.end() && IsNewTo(state.history, state.SealedEnd().position, term)) {
+      state.AddTerm(term);
+    }
+  }
   co_return word;
 }
 

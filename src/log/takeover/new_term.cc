@@ -23,6 +23,18 @@ Term NewTerm(const Settings& settings, const History& history, Position last) {
           .ruler_after_ms = times.ruler_after_ms};
 }
 
+Added<TermId> OwnLine(const DirectoryState& state) {
+  const Settings& bound = state.settings;
+  // A branch begins with its parent's terms.
+  if (bound.level < FormatLevel::kContinuity || !bound.TakesWrites() || state.fork ||
+      state.history.terms.empty()) {
+    return {};
+  }
+  const Term& last = state.history.terms.back();
+  if (!last.tags.empty() || last.era != bound.era || last.stamp != bound.followed.stamp) return {};
+  return last.line();
+}
+
 bool IsPromotedUnfilled(const LogContext& context, const DirectoryState& state, Position last) {
   const Settings& latest = context.cluster.settings();
   const bool is_bound = state.settings.TakesWrites() && state.settings.era >= latest.era;

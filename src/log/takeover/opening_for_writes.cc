@@ -1,4 +1,5 @@
 #include "log/directory/loss.h"
+#include "log/format/step_back.h"
 #include "log/takeover/last_segment.h"
 #include "log/takeover/new_term.h"
 #include "log/takeover/opening.h"
@@ -125,12 +126,15 @@ std::optional<Position> UnnamedLoss(const DirectoryState& state, Position last) 
 
 // Brings the terms and settings of a log up to date. Its own extents end at `last`, and what has
 // landed under its grant at `landed`, which is 0 if nothing follows them.
-void BeginEpoch(const LogContext& context, DirectoryState& state, Position last, Position landed) {
+void BeginEpoch(const LogContext& context, Inheritance& found, Position last, Position landed) {
+  DirectoryState& state = found.state;
+  const Added<TermId> line = OwnLine(state);
+  const Reign reign = line ? ReignOf(state.history.terms.back()) : Reign{};
   if (context.consent()) state.accepted_end = last;
   const Position end = std::max(last, landed);
   state.DropTermsAfter(end);
-  // It was made with a term that got no entry, so no receipt has named it.
-  if (state.grant && state.grant.term != state.history.IdAt(end)) state.grant = {};
+  // It was made with a line that got no entry, so no receipt has named it.
+  if (state.grant && state.grant.term != state.history.TimesAt(end).line()) state.grant = {};
   const Settings latest = context.cluster.settings().OfLog(context.claim.log());
   const bool may_bind = context.consent().loss == AcceptedLoss::kWholeLog ||
                         !IsPromotedUnfilled(context, state, last);
@@ -138,8 +142,11 @@ void BeginEpoch(const LogContext& context, DirectoryState& state, Position last,
   if (latest.version > state.settings.version && !state.grant && may_bind) state.settings = latest;
   if (state.settings.TakesWrites() && IsWhole(state, last)) {
     Term term = NewTerm(state.settings, state.history, last);
-    if (const auto after = UnnamedLoss(state, last))
+    if (const auto after = UnnamedLoss(state, last)) {
       term.id = IdThatNamesLoss(*after, Raw(term.id));
+    } else if (found.is_unbroken && !context.consent() && ReignOf(term) == reign) {
+      term.continues = line;
+    }
     state.AddTerm(term);
   }
 }
@@ -177,7 +184,7 @@ Task<TakenOver> OpenForWrites(LogContext& context, Inheritance found, Writer fir
   const Position landed = found.landed.empty() ? 0 : found.landed.back().last;
   state.committed = std::max(segment.last, context.unsure.SureThrough(landed));
   context.SetMark(state.committed);
-  BeginEpoch(context, state, segment.last, landed);
+  BeginEpoch(context, found, segment.last, landed);
   AdoptFamily(context, state);
   RecordLossOfStream(context, !found.pointer, state);
 

@@ -21,6 +21,9 @@ struct Inheritance {
   bool streams_write = true;         // So their ends are in directories of their own epochs.
   std::vector<Holder> copies;        // Of the directory, and of the open and spare extents.
   CopyId last_extent;                // The later of those two.
+  // Processes that ran throughout vouch that this is all that was committed, and that no other heir
+  // has gone on from it. A site that was put back, or cloned, has none that can.
+  bool is_unbroken = false;
 
   // With the entries that have landed.
   Position end() const { return landed.empty() ? state.SealedEnd().position : landed.back().last; }

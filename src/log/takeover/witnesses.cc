@@ -315,6 +315,7 @@ Task<Inheritance> InheritUnlessInDoubt(LogContext& context, Intent intent, AskPe
     Inheritance found = co_await Inherit(context, intent, std::move(ask_peers), gate);
     // That gives up all earlier directories.
     found.state.ancestors.clear();
+    found.is_unbroken = false;
     co_return found;
   }
 
@@ -336,6 +337,7 @@ Task<Inheritance> InheritUnlessInDoubt(LogContext& context, Intent intent, AskPe
     gate.Open();
     found = co_await Inherit(context, intent, std::move(ask_peers), gate);
   }
+  found.is_unbroken &= is_vouched;
   co_await RequireSettingsAsLate(context, found.state.settings);
   co_await StayClosedIfMarked(context, ancestors);
   co_await AwaitRecoveredStreams(context, ancestors);

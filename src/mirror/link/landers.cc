@@ -41,11 +41,12 @@ void Landers::Prepare(const Peer& peer, std::span<const LogId> streams) {
   }
 }
 
-bool Landers::CanTake(LogId log, std::span<const LogId> streams) {
-  return Choose(log, streams).has_value();
+bool Landers::CanTake(LogId log, std::span<const LogId> streams, Reach reach) {
+  return Choose(log, streams, reach).has_value();
 }
 
 bool Landers::IsBetter(const Lander& lander, const Lander& earlier_choice) {
+  if (lander.address.empty() != earlier_choice.address.empty()) return !lander.address.empty();
   if (lander.is_silent() != earlier_choice.is_silent()) return earlier_choice.is_silent();
   const Instant now = Now();
   if (lander.trips.IsQuickerThan(earlier_choice.trips, now)) return true;
@@ -54,20 +55,22 @@ bool Landers::IsBetter(const Lander& lander, const Lander& earlier_choice) {
 }
 
 // All of the node's logs choose alike, or they would need two messages a tick.
-std::optional<LogId> Landers::Choose(LogId log, std::span<const LogId> streams) {
+std::optional<LogId> Landers::Choose(LogId log, std::span<const LogId> streams, Reach reach) {
+  // Under a rate limit a copy waits for its turn, by when the door may be gone.
+  const bool has_door = reach == Reach::kOrByDoor && link_.door() && peer_.bytes_per_second == 0;
   std::optional<LogId> best;
   for (const LogId stream : streams) {
     const Lander& lander = LanderOf(stream);
     const auto failed = lander.failed_until.find(log);
     const bool has_failed = failed != lander.failed_until.end() && Now() < failed->second;
-    if (lander.address.empty() || has_failed) continue;
+    if ((lander.address.empty() && !has_door) || has_failed) continue;
     if (!best || IsBetter(lander, LanderOf(*best))) best = stream;
   }
   return best;
 }
 
 std::optional<LogId> Landers::ChooseNext(const Landing& landing) {
-  return Choose(landing.request.parcel.batch.log, landing.request.streams);
+  return Choose(landing.request.parcel.batch.log, landing.request.streams, landing.request.reach);
 }
 
 Task<Duration> Landers::Land(Request request) {
@@ -97,7 +100,7 @@ bool Landers::WantsEarlyCopy(const Landing& landing, const Lander& first, const 
 // packets in its first round trip, so a busy node widens it with real copies.
 void Landers::KeepWarm(LogId stream) {
   Lander& lander = LanderOf(stream);
-  if (Now() < lander.last_sent_at + kWarmingInterval) return;
+  if (lander.address.empty() || Now() < lander.last_sent_at + kWarmingInterval) return;
   lander.last_sent_at = Now();
   if (link_.copies().burst_bytes() > kFirstFlightBytes) lander.warms_until = Now() + kWarmingTime;
   scope_.Spawn(CheckOn(stream));
@@ -139,8 +142,10 @@ Task<> Landers::Deliver(std::weak_ptr<Landing> weak, LogId stream) {
   Bundler::Parcel parcel = weak.lock()->request.parcel;
   parcel.stream = stream;
   const LogId log = parcel.batch.log;
+  parcel.route.pass_on = lander->address.empty();
+  const Address address = parcel.route.pass_on ? link_.door().value().owner : lander->address;
   const Future<Duration> receipt =
-      link_.bundler().Send(PeerAt(peer_.name, lander->address), std::move(parcel));
+      link_.bundler().Send(PeerAt(peer_.name, address), std::move(parcel));
 
   // Behind a queue each receipt is a little later than the last, whereas a stall stops them all.
   const auto alike_until = [&] {

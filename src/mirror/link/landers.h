@@ -21,12 +21,16 @@ class Landers {
   // Starts finding and connecting to the landers of these streams that it does not know, or
   // that may have been replaced.
   void Prepare(const Peer& peer, std::span<const LogId> streams);
-  // Whether one of them is known, and has not just failed that log.
-  bool CanTake(LogId log, std::span<const LogId> streams);
+  // A door passes batches on while no lander is connected, which takes four round trips. One of an
+  // earlier release does not.
+  enum class Reach : uint8_t { kDirectly, kOrByDoor };
+  // Whether one of them is in reach, and has not just failed that log.
+  bool CanTake(LogId log, std::span<const LogId> streams, Reach reach);
 
   struct Request {
     Bundler::Parcel parcel;      // Its stream is chosen here.
     std::vector<LogId> streams;  // The grant's. They must be prepared, and CanTake must hold.
+    Reach reach = Reach::kDirectly;
     Duration time_to_cross{};    // That the bytes ahead of it need, under a rate limit.
     bool has_many_logs = false;  // This node. It then takes longer to be stuck.
     // Called once a lander has refused it or is very late. Copies that are under way may still
@@ -69,7 +73,7 @@ class Landers {
 
   Lander& LanderOf(LogId stream) { return *streams_[stream].lander; }
   static bool IsBetter(const Lander& lander, const Lander& earlier_choice);
-  std::optional<LogId> Choose(LogId log, std::span<const LogId> streams);
+  std::optional<LogId> Choose(LogId log, std::span<const LogId> streams, Reach reach);
   std::optional<LogId> ChooseNext(const Landing& landing);
   bool WantsEarlyCopy(const Landing& landing, const Lander& first, const Lander& second);
   void KeepWarm(LogId stream);

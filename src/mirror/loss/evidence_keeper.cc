@@ -35,14 +35,35 @@ Task<> EvidenceKeeper::StoreWatermark() {
   }
 }
 
+void EvidenceKeeper::NoteGrant(const Grant& grant, const Filter& filter) {
+  const Settings& bound = open_log_.state().settings;
+  const LogContext& context = open_log_.context;
+  if (bound.level < FormatLevel::kContinuity || !bound.TakesWrites() || IsStoring() ||
+      !context.writable() || !open_log_.WatermarksAreOfThisEra()) {
+    return;
+  }
+  UsedGrant used{{grant.id, grant.term, grant.streams}, bound.version};
+  const PeerEvidence* stored = Latest();
+  if ((stored != nullptr && stored->used == used) || context.LacksNodes()) return;
+  const bool stands = stored != nullptr && stored->era == bound.era;
+  Commit(
+      {peer_.id, bound.era, filter, stands ? stored->once_confirmed : LogPoint{}, std::move(used)});
+}
+
 Task<> EvidenceKeeper::Store(Filter filter, Position confirmed) {
   const DirectoryState& state = open_log_.state();
   if (!open_log_.context.writable()) co_return;
-  const PeerEvidence evidence{
+  PeerEvidence evidence{
       peer_.id, state.settings.era, std::move(filter), {confirmed, state.history.IdAt(confirmed)}};
+  const PeerEvidence* stored = Latest();
+  if (stored != nullptr && stored->filter == evidence.filter) evidence.used = stored->used;
+  Commit(evidence);
+  co_await WaitAMoment();
+}
+
+void EvidenceKeeper::Commit(const PeerEvidence& evidence) {
   storing_ = {evidence,
               open_log_.directory->Commit({.peer_evidence = std::pair(peer_.name, evidence)})};
-  co_await WaitAMoment();
 }
 
 Task<> EvidenceKeeper::WaitAMoment() {

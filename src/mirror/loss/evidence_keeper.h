@@ -17,12 +17,15 @@ class EvidenceKeeper {
   Task<> NoteAnswer(Filter filter, Position held);
   // Stores the watermark, if that has risen. For when the peer falls silent, or the log is to move.
   Task<> StoreWatermark();
+  // Stores the grant under which entries reduced to `filter` land, if that is news. Does not wait.
+  void NoteGrant(const Grant& grant, const Filter& filter);
 
  private:
   // What is stored, or about to be.
   const PeerEvidence* Latest() const;
   bool IsStoring() const { return storing_ && !storing_->committed.ready(); }
   Task<> Store(Filter filter, Position confirmed);
+  void Commit(const PeerEvidence& evidence);
   Task<> WaitAMoment();
 
   struct Storing {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/members/records/levels.h"
+#include "log/commit/landed_terms.h"
 #include "log/commit/record_limits.h"
 #include "log/format/recent_commits.h"
 #include "mirror/link/bundler.h"
@@ -12,15 +14,19 @@ namespace {
 
 static_assert(kMaxLandingBytes <= kMaxPieceBytes);
 
-NewPiece CheckedPieceOf(LandingBatch batch) {
+NewPiece CheckedPieceOf(LandingBatch batch, const Settings& bound) {
   if (batch.term == TermId{} || batch.chunk.bytes.size() > kMaxLandingBytes ||
       IsLarge(batch.chunk)) {
     Fail(Fault::kInvalid, "this batch is not for a lander");
   }
+  if (batch.begins) {
+    RequireLevel(bound, FormatLevel::kContinuity);
+    CheckTermBegunAt(*batch.begins, batch.term, batch.chunk.first);
+  }
   // The owner could never get past a piece that it cannot read.
   const RunPtr run = CheckedRunOf(batch.chunk);
   const auto raw_bytes = static_cast<uint32_t>(run->entries.size());
-  return {{batch.log, batch.grant, raw_bytes, std::move(batch.chunk)},
+  return {{batch.log, batch.grant, raw_bytes, std::move(batch.chunk), std::move(batch.begins)},
           batch.term,
           HasEffects(run->entries)};
 }
@@ -33,7 +39,8 @@ Task<Landed> LandFromPeer(Lander& lander, ReceiptCopier& copier, Land message) {
   std::vector<LandedRange> ranges;
   for (LandingBatch& batch : BatchesIn(message)) {
     ranges.push_back({batch.log, batch.grant, batch.chunk.first, batch.chunk.last, batch.base});
-    receipts.push_back(lander.Take(CheckedPieceOf(std::move(batch)), message.round));
+    NewPiece piece = CheckedPieceOf(std::move(batch), lander.state().settings);
+    receipts.push_back(lander.Take(std::move(piece), message.round));
   }
   if (!std::ranges::all_of(receipts, &Future<>::ready)) {
     lander.NoteLag(1ms * std::clamp<int64_t>(message.lag_ms, 0, 1 << 30));

@@ -117,7 +117,15 @@ Task<SinkState> Sink::Describe(Probe probe) {
       .time = TimeForReceipt(open_log_),
       .level = state.settings.level,
       .catch_up = state.catch_up,
-      .wants_goal = WantsGoal()};
+      .wants_goal = WantsGoal(),
+      .grant = IsGrantFor(probe.route.from, probe.source_name) ? open_log_.landed.Offered()
+                                                               : Added<Grant>{}};
+}
+
+// Any other source must first send a batch, which notes that the log has several.
+bool Sink::IsGrantFor(ClusterId id, const std::string& name) const {
+  const DirectoryState& state = open_log_.state();
+  return name == state.origin.name && (state.sole_source == id || state.sole_source == ClusterId{});
 }
 
 // Only a takeover accepts a loss, so a goal that this owner has taken is from after that.
@@ -157,6 +165,15 @@ std::optional<SinkTime> Sink::Answer(const CheckIn& check_in) {
     Fail(Fault::kUnavailable, "the log lacks entries that have landed");
   }
   return TimeForReceipt(open_log_);
+}
+
+CheckedIn Sink::Answer(const CheckInForGrant& check_in) {
+  CheckedIn answer{Answer(static_cast<const CheckIn&>(check_in))};
+  if (!IsGrantFor(check_in.route.from, check_in.source.name)) return answer;
+  open_log_.landed.MoveGrantTo(check_in.sender);
+  sources_.RefreshOrigin(check_in.route.from);
+  answer.grant = open_log_.landed.Offered();
+  return answer;
 }
 
 void Sink::NoteLag(int64_t lag_ms) {
@@ -228,13 +245,15 @@ Task<Committer::Part> Sink::Admit(Batch batch, uint64_t number) {
       sole != ClusterId{} && sole != batch.route.from) {
     co_await open_log_.directory->Commit({.sole_source = ClusterId{}}).Get();
   }
-  if (const Grant& grant = open_log_.state().grant; grant && batch.term.id == grant.term) {
+  if (open_log_.landed.Covers(batch.term)) {
     // The source sends no batch here before those ahead of it are here or have landed.
     if (batch.chunk.first > committer_.end().position + 1) {
       co_await committer_.AwaitIdle();
       co_await open_log_.landed.CatchUpTo(batch.chunk.first - 1);
     }
-  } else if (grant && batch.term.first > open_log_.state().history.terms.back().first) {
+  } else if (const DirectoryState& state = open_log_.state();
+             state.grant &&
+             batch.term.first > state.history.TimesAt(committer_.end().position).first) {
     // Receipts name the grant.
     while (*unanswered_.begin() < number) {
       co_await answers_.Wait();
@@ -278,22 +297,36 @@ Task<Committer::Part> Sink::AdmitAtEnd(Batch batch) {
     batch.chunk = CompressedChunk(*run);
   }
   if (run->first_time_ms < end_time_ms) Fail(Fault::kInvalid, "entry times go back");
-  if (StartsTerm(batch, end) || end == 0) {
-    const bool resumes = end > 0 && open_log_.state().history.IdAt(end) == batch.term.id;
-    Term term = resumes ? *open_log_.state().history.At(end) : batch.term;
-    if (!resumes && term.first != end + 1) Fail(Fault::kInvalid, "a batch skips its term's start");
-    // A term with no entries yet is harmless: the next takeover or the next term drops it.
-    const ClusterId source = batch.route.from;
-    Edit edit{.term = std::move(term),
-              .origin = sources_.OriginAfter(source, batch.filter),
-              .sole_source = sources_.HasOther(source) ? ClusterId{} : source};
-    co_await open_log_.landed.BeginTerm(std::move(edit));
-  }
+  if (StartsTerm(batch, end) || end == 0) co_await AddTermOf(batch, end);
   // Decompressing and the term's edit let other tasks run.
   const DirectoryState& state = open_log_.state();
   HARBOR_CHECK(state.settings.TakesEntries() && !state.seed.copying);
-  HARBOR_CHECK(run->first == end + 1 && state.history.IdAt(run->last) == batch.term.id);
+  HARBOR_CHECK(run->first == end + 1);
+  if (state.history.IdAt(run->first) != batch.term.id ||
+      state.history.IdAt(run->last) != batch.term.id) {
+    Fail(Fault::kRefused, "the peer's log is a fork of this one");
+  }
   co_return Committer::Part{.run = std::move(run), .chunk = std::move(batch.chunk)};
+}
+
+// A term with no entries yet is harmless: the next takeover or the next line drops it.
+Task<> Sink::AddTermOf(const Batch& batch, Position end) {
+  const bool resumes = end > 0 && open_log_.state().history.IdAt(end) == batch.term.id;
+  Term term = resumes ? *open_log_.state().history.At(end) : batch.term;
+  if (!resumes && term.first != end + 1) Fail(Fault::kInvalid, "a batch skips its term's start");
+  if (term.continues) RequireLevel(open_log_.state().settings, FormatLevel::kContinuity);
+  const ClusterId source = batch.route.from;
+  if (open_log_.landed.Covers(term)) {
+    co_await open_log_.landed.AddCoveredTerm(std::move(term)).Get();
+    co_return sources_.RefreshOrigin(source);
+  }
+  if (open_log_.state().grant && !open_log_.landed.is_revoking()) {
+    Fail(Fault::kInvalid, "a batch's term is not of its line");
+  }
+  Edit edit{.term = std::move(term),
+            .origin = sources_.OriginAfter(source, batch.filter),
+            .sole_source = sources_.HasOther(source) ? ClusterId{} : source};
+  co_await open_log_.landed.BeginTerm(std::move(edit));
 }
 
 Task<> Sink::Run() {

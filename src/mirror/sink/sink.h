@@ -18,6 +18,7 @@ class Sink {
   Future<SinkState> Answer(Probe probe);
   Future<BatchReceipt> Take(Batch batch);
   std::optional<SinkTime> Answer(const CheckIn& check_in);
+  CheckedIn Answer(const CheckInForGrant& check_in);
   // Later receipts name it, so that the source connects to it while this sink still serves.
   void NameHeir(Address link_address) { heir_ = std::move(link_address); }
   Future<Empty> Take(SeedRows rows);
@@ -50,6 +51,7 @@ class Sink {
 
   Task<SinkState> Describe(Probe probe);
   Task<Position> SettleEnd();
+  bool IsGrantFor(ClusterId id, const std::string& name) const;
   bool WantsGoal() const;
   bool LacksRoomAfter(Position last) const;
   bool MustAwaitOtherLogs() const;
@@ -60,6 +62,7 @@ class Sink {
   Task<size_t> CountHarmless(RunPtr run);
   Task<Committer::Part> Admit(Batch batch, uint64_t number);
   Task<Committer::Part> AdmitAtEnd(Batch batch);
+  Task<> AddTermOf(const Batch& batch, Position end);
   Task<> CommitAndAnswer(Committer::Place place, Committer::Part part, Position last,
                          Waiting waiting);
   void Reply(Waiting& waiting, Result<BatchReceipt> receipt);

@@ -98,6 +98,32 @@ Task<> Sources::RecordOrigin(ClusterId id) {
   recording_ = false;
 }
 
+bool Sources::HasMoved(ClusterId id) const {
+  const Origin& origin = open_log_.state().origin;
+  const auto known = known_.find(id);
+  if (known == known_.end() || known->second.name != origin.name) return false;
+  const std::vector<Address>& addresses = known->second.addresses;
+  return !addresses.empty() && (origin.addresses.empty() || addresses[0] != origin.addresses[0]);
+}
+
+void Sources::RefreshOrigin(ClusterId id) {
+  // An earlier release cannot replay that edit under a grant.
+  if (open_log_.state().settings.level < FormatLevel::kContinuity || !HasMoved(id)) return;
+  if (!std::exchange(recording_, true)) scope_.Spawn(RecordAddresses(id));
+}
+
+Task<> Sources::RecordAddresses(ClusterId id) {
+  const auto turn = co_await open_log_.turn.Lock();
+  const LogContext& context = open_log_.context;
+  if (HasMoved(id) && open_log_.state().settings.TakesEntries() && context.writable() &&
+      !context.LacksNodes()) {
+    Origin origin = open_log_.state().origin;
+    origin.addresses = known_.at(id).addresses;
+    co_await open_log_.directory->Commit({.origin = std::move(origin)}).Get();
+  }
+  recording_ = false;
+}
+
 Origin Sources::OriginAfter(ClusterId id, const Filter& filter) const {
   Origin origin = open_log_.state().origin;
   if (known_.contains(id) && (IsPrimary(id) || !IsPrimary(origin.name))) origin = known_.at(id);

@@ -27,6 +27,8 @@ class Sources {
 
   // What the log records when that source begins a term or a seed.
   Origin OriginAfter(ClusterId id, const Filter& filter) const;
+  // Stores where the origin is now, if this is the origin and its log has moved.
+  void RefreshOrigin(ClusterId id);
   Upstream upstream() const;
   // Whether this owner has heard from a source besides that one.
   bool HasOther(ClusterId id) const { return known_.size() > known_.count(id); }
@@ -44,6 +46,8 @@ class Sources {
   Truth PrimaryShipsHere();
   Task<> AskPrimary();
   Task<> RecordOrigin(ClusterId id);
+  bool HasMoved(ClusterId id) const;
+  Task<> RecordAddresses(ClusterId id);
 
   OpenLog& open_log_;
   std::map<ClusterId, Origin> known_;

@@ -52,14 +52,21 @@ Task<> BatchSender::Run(Terms terms) {
   HARBOR_CHECK(!running());
   HARBOR_CHECK(0 < terms.next && terms.next <= open_log_.entries.last() + 1);
   terms_.emplace(std::move(terms));
+  // An heir may have no connection to the landers of its predecessor's grant.
+  const bool has_door = terms_->sink_level >= FormatLevel::kContinuity &&
+                        terms_->grant.term == open_log_.state().history.TimesAt(UINT64_MAX).line();
+  const auto reach = has_door ? Landers::Reach::kOrByDoor : Landers::Reach::kDirectly;
   in_flight_.emplace(cluster_.network(), link_, terms_->sink, peer_, bytes_sent_,
-                     *open_log_.context.node, cluster_.view().log_count());
+                     *open_log_.context.node, cluster_.view().log_count(),
+                     BatchesInFlight::Start{terms_->grant, reach, terms_->has_sink});
   reader_.emplace(open_log_.context, open_log_.entries);
   window_.emplace(link_.window(), options_.window_bytes);
   confirmed_through_ = 0;
   link_is_quick_ = sink_is_quiet_ = changing_address_ = false;
-  Result<> ended = co_await Try(FirstOf(Send(), CollectReceipts(), CheckInWhileLanding(),
-                                        FollowSink(), UntilProbeIsNeeded()));
+  Task<> work = terms_->has_sink ? FirstOf(Send(), CollectReceipts(), CheckInWhileLanding(),
+                                           FollowSink(), UntilProbeIsNeeded())
+                                 : FirstOf(Send(), CollectReceipts());
+  Result<> ended = co_await Try(std::move(work));
   in_flight_.reset();
   reader_.reset();
   window_.reset();
@@ -238,6 +245,7 @@ Task<> BatchSender::CollectReceipts() {
     confirmed_(held);
     const Duration round_trip = Now() - sent.at;
     NoteStage(sent.receipt ? "sink_trip" : "lander_trip", round_trip);
+    if (sent.receipt) NoteStage(sent.why_at_sink, round_trip);
     if (receipt.time) clocks_.HearSink(*receipt.time, sent.at);
     if (round_trip < kLeastPatience / 2) patience_ = kLeastPatience;
     if (sent.raw_bytes > kFullCommitBytes) link_is_quick_ = round_trip < kQuickLargeBatch;
@@ -276,6 +284,7 @@ Task<> BatchSender::CheckInWhileLanding() {
   Instant rest_until{};
   for (Instant well_at = Now();;) {
     co_await SleepUntil(NextTick(kCheckInInterval));
+    if (in_flight_->grant()) on_grant(in_flight_->grant());
     if (Now() >= next_at) {
       due = std::exchange(due_next, confirmed_through_);
       next_at = Now() + kCollectTime;
@@ -299,11 +308,23 @@ Task<bool> BatchSender::CheckInAt(Address sink, Position due, Instant deadline) 
   const Instant sent_at = Now();
   const Duration timeout =
       std::max(kLeastPatience / 2, std::min(link_.LateAfter({}), deadline - Now()));
-  auto time = co_await Try(cluster_.network().Call(PeerAt(terms_->sink.name, sink), request,
-                                                   {Priority::kCommit, timeout}));
+  auto answer = co_await Try(CallToCheckIn(PeerAt(terms_->sink.name, sink), request, timeout));
+  if (!answer.ok()) co_return false;
   // One that waited for a connection or a takeover says little about the clocks.
-  if (time.ok() && *time && sink == terms_->sink.owner) clocks_.HearSink(**time, sent_at);
-  co_return time.ok();
+  if (answer->time && sink == terms_->sink.owner) clocks_.HearSink(*answer->time, sent_at);
+  in_flight_->FollowGrant(open_log_.id(), answer->grant);
+  co_return true;
+}
+
+Task<CheckedIn> BatchSender::CallToCheckIn(Callee sink, CheckIn request, Duration timeout) {
+  const CallOptions options{Priority::kCommit, timeout};
+  // A thin link would feel the grant's bytes in every answer.
+  if (terms_->sink_level < FormatLevel::kContinuity || Now() < ask_for_grant_at_) {
+    co_return CheckedIn{co_await cluster_.network().Call(sink, request, options)};
+  }
+  ask_for_grant_at_ = NextTick(kRareCheckInInterval);
+  const CheckInForGrant for_grant{std::move(request), cluster_.self()};
+  co_return co_await cluster_.network().Call(sink, for_grant, options);
 }
 
 Duration BatchSender::StalledFor() const {

@@ -23,6 +23,8 @@ class BatchSender {
     Position next = 0;
     Position held_when_asked = 0;
     FormatLevel sink_level{};
+    Grant grant;
+    bool has_sink = true;  // If not, it only lands batches, and ends at one that cannot land.
   };
 
   // `confirmed` is told each position through which the peer holds the log, only during Run.
@@ -37,6 +39,9 @@ class BatchSender {
   // should be asked again, and throws on trouble. Either way it drops what is in flight, which the
   // peer may or may not take. One runs at a time.
   Task<> Run(Terms terms);
+
+  // Told twice a second of the grant in use.
+  std::function<void(const Grant&)> on_grant = [](const Grant&) {};
 
   bool running() const { return in_flight_.has_value(); }
   uint64_t bytes_sent() const { return *bytes_sent_; }
@@ -60,6 +65,7 @@ class BatchSender {
   Task<> UntilProbeIsNeeded();
   Task<> CheckInWhileLanding();
   Task<bool> CheckInAt(Address sink, Position due, Instant deadline = kNever);
+  Task<CheckedIn> CallToCheckIn(Callee sink, CheckIn request, Duration timeout);
   Task<> FollowSink();
   Task<> DrainDoor();
   Duration StalledFor() const;
@@ -80,6 +86,7 @@ class BatchSender {
   Duration pace_{};
   uint64_t appended_bytes_ = open_log_.entries.bytes_appended();  // By the last receipt.
   Address heir_;
+  Instant ask_for_grant_at_{};
 
   // While it runs.
   std::optional<Terms> terms_;

@@ -1,6 +1,7 @@
 #include "mirror/source/batches_in_flight.h"
 
 #include "core/runtime/ticks.h"
+#include "log/commit/landed_terms.h"
 
 namespace harbor {
 namespace {
@@ -27,6 +28,22 @@ constexpr size_t kMostKeptBytes = kMiB;
 
 }  // namespace
 
+BatchesInFlight::BatchesInFlight(Network& network, PeerLink& link, const Location& sink,
+                                 const Peer& peer, std::shared_ptr<uint64_t> bytes_sent,
+                                 const NodeShare& node, uint32_t site_logs, Start start)
+    : network_(network),
+      link_(link),
+      sink_(sink),
+      peer_(peer),
+      bytes_sent_(std::move(bytes_sent)),
+      node_(node),
+      site_logs_(site_logs),
+      reach_(start.reach),
+      has_sink_(start.has_sink),
+      grant_(std::move(start.grant)) {
+  link_.landers().Prepare(peer_, grant_.streams);
+}
+
 void BatchesInFlight::Send(Batch batch, size_t raw_bytes, Credit::Loan large_turn,
                            Added<RelayBase> base) {
   const Position last = batch.chunk.last;
@@ -35,18 +52,31 @@ void BatchesInFlight::Send(Batch batch, size_t raw_bytes, Credit::Loan large_tur
   const size_t bytes = batch.chunk.bytes.size();
   const bool is_large = bytes > kMaxLandingBytes || raw_bytes > kMostKeptBytes;
   if (!IsWithinLandingRate(paid_until_, bytes) || is_large) land_from_ = Now() + kStayWithSink;
-  const bool may_land = !is_large && lands() && HasLanderFor(batch);
   const Sent sent{last, batch.chunk.first_time_ms, raw_bytes, Now()};
   flying_.push_back(std::make_shared<Flying>(sent, std::move(large_turn), std::move(batch)));
   flying_.back()->bytes = bytes;
   flying_.back()->is_large = is_large;
   flying_.back()->base = std::move(base);
   raw_bytes_ += raw_bytes;
-  if (may_land) {
+  flying_.back()->sent.why_at_sink = WhyNotLand(*flying_.back());
+  if (flying_.back()->sent.why_at_sink.empty()) {
     scope_.Spawn(LandOrSendOn(flying_.back()));
   } else {
     SendToSinkThrough(last);
   }
+}
+
+std::string_view BatchesInFlight::WhyNotLand(const Flying& flying) {
+  if (flying.is_large || Now() < land_from_) return "sink_trip_bulk";
+  if (!grant_) return "sink_trip_no_grant";
+  if (flying.batch->term.line() != grant_.term) return "sink_trip_new_line";
+  return HasLanderFor(*flying.batch) ? "" : "sink_trip_no_lander";
+}
+
+void BatchesInFlight::FollowGrant(LogId log, const Grant& grant) {
+  if (!grant || !grant_ || grant.id != grant_.id || grant.streams == grant_.streams) return;
+  link_.landers().Prepare(peer_, grant.streams);
+  if (link_.landers().CanTake(log, grant.streams, Landers::Reach::kDirectly)) grant_ = grant;
 }
 
 size_t BatchesInFlight::Capped(size_t batch_bytes) const {
@@ -61,12 +91,12 @@ bool BatchesInFlight::IsWithinLandingRate(Instant& paid_until, size_t bytes) con
 }
 
 bool BatchesInFlight::HasLanderFor(const Batch& batch) {
-  if (!grant_ || batch.term.id != grant_.term) return false;
+  if (!grant_ || batch.term.line() != grant_.term) return false;
   link_.landers().Prepare(peer_, grant_.streams);
-  return link_.landers().CanTake(batch.route.log, grant_.streams);
+  return link_.landers().CanTake(batch.route.log, grant_.streams, reach_);
 }
 
-// A log's first batches after a move have no grant, and a busy log's go to the sink by choice. One
+// The first batches of a line have no grant, and a busy log's go to the sink by choice. One
 // slow node would hold those up, where either lander could take them.
 Instant BatchesInFlight::LandBesideSink(const FlyingPtr& flying) {
   const Instant late_at = flying->sent.at + link_.copies().LateAlikeUntil() + kSinkMargin;
@@ -94,16 +124,18 @@ Duration BatchesInFlight::TimeToCross() const {
 
 Task<> BatchesInFlight::LandOrSendOn(FlyingPtr flying) {
   const Batch& batch = *flying->batch;
-  HARBOR_CHECK(grant_ && batch.term.id == grant_.term);
+  HARBOR_CHECK(grant_ && batch.term.line() == grant_.term);
   const GrantId grant = grant_.id;
   flying->landing = flying->tried = grant;
   ++flying->copies;
   Landers::Request request{
       .parcel = {.route = batch.route,
                  .lag_ms = batch.lag_ms,
-                 .batch = {batch.route.log, grant, batch.term.id, batch.chunk, flying->base},
+                 .batch = {batch.route.log, grant, grant_.term, batch.chunk, flying->base,
+                           TermBegunAt(batch.term, batch.chunk.first)},
                  .bytes_sent = bytes_sent_},
       .streams = grant_.streams,
+      .reach = reach_,
       .time_to_cross = TimeToCross(),
       .has_many_logs = node_.HasManyLogs(),
       .on_stuck = [this, last = flying->sent.last] { SendToSinkThrough(last); }};
@@ -122,7 +154,13 @@ void BatchesInFlight::SendToSinkThrough(Position last) {
   for (const FlyingPtr& flying : flying_) {
     if (flying->sent.last > last) break;
     if (HasLanded(*flying) || std::exchange(flying->at_sink, true)) continue;
-    sink_calls_.Spawn(CallSink(flying));
+    if (flying->sent.why_at_sink.empty()) flying->sent.why_at_sink = "sink_trip_not_landed";
+    if (has_sink_) {
+      sink_calls_.Spawn(CallSink(flying));
+    } else {
+      flying->failure = Error(Fault::kUnavailable, "a batch could not land");
+      answered_.Notify();
+    }
   }
 }
 
@@ -218,9 +256,10 @@ Task<BatchesInFlight::Sent> BatchesInFlight::TakeOldest() {
   HARBOR_CHECK(sent.raw_bytes <= raw_bytes_);
   raw_bytes_ -= sent.raw_bytes;
   HARBOR_CHECK(!flying_.empty() || (raw_bytes_ == 0 && taken_through_ == sent_through_));
-  if (sent.receipt && std::exchange(grant_, sent.receipt->grant) != sent.receipt->grant) {
+  if (sent.receipt && sent.receipt->grant != grant_) {
+    const GrantId before = std::exchange(grant_, sent.receipt->grant).id;
     link_.landers().Prepare(peer_, grant_.streams);
-    if (!flying_.empty()) SendToSinkThrough(flying_.back()->sent.last);
+    if (grant_.id != before && !flying_.empty()) SendToSinkThrough(flying_.back()->sent.last);
   }
   co_return sent;
 }

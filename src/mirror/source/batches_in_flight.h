@@ -10,26 +10,27 @@ namespace harbor {
 // too. While a copy is still under way, another needs room in the link's CopyBudget.
 class BatchesInFlight {
  public:
+  // What the conversation begins with.
+  struct Start {
+    Grant grant;
+    Landers::Reach reach = Landers::Reach::kDirectly;
+    bool has_sink = true;  // If not, a batch that cannot land fails.
+  };
   struct Sent {
     Position last = 0;
     WallMs first_time_ms = 0;
     size_t raw_bytes = 0;
     Instant at{};
     std::optional<BatchReceipt> receipt;  // Empty if a lander confirmed it.
-    Duration on_link{};  // The round trip, less the time that the peer took to commit it.
+    Duration on_link{};            // The round trip, less the time that the peer took to commit it.
+    std::string_view why_at_sink;  // As a stage's name, if it went there.
   };
 
   // Every byte that the peer has answered is added to `bytes_sent`. All that is passed by reference
   // must outlive it, and `sink` and `peer` are read anew at each use.
   BatchesInFlight(Network& network, PeerLink& link, const Location& sink, const Peer& peer,
-                  std::shared_ptr<uint64_t> bytes_sent, const NodeShare& node, uint32_t site_logs)
-      : network_(network),
-        link_(link),
-        sink_(sink),
-        peer_(peer),
-        bytes_sent_(std::move(bytes_sent)),
-        node_(node),
-        site_logs_(site_logs) {}
+                  std::shared_ptr<uint64_t> bytes_sent, const NodeShare& node, uint32_t site_logs,
+                  Start start);
 
   // The batch begins after the last one's end. There may be a gap, if the sink has those entries.
   // The caller has paid the link for one copy. Any further one waits for its own turn.
@@ -43,6 +44,9 @@ class BatchesInFlight {
   const Sent* oldest() const { return flying_.empty() ? nullptr : &flying_.front()->sent; }
   // Whether the next batch is likely to go to a lander.
   bool lands() const { return grant_ && Now() >= land_from_; }
+  const Grant& grant() const { return grant_; }
+  // If it is the grant in use, changes to its streams once one of their landers is connected.
+  void FollowGrant(LogId log, const Grant& grant);
   // The most that the next batch should have, if the window allows `batch_bytes`.
   size_t Capped(size_t batch_bytes) const;
   // Whether the sink itself has a batch that it has not answered.
@@ -76,6 +80,8 @@ class BatchesInFlight {
   // Charges the bytes either way.
   bool IsWithinLandingRate(Instant& paid_until, size_t bytes) const;
   bool HasLanderFor(const Batch& batch);
+  // Empty if it may land.
+  std::string_view WhyNotLand(const Flying& flying);
   // For a batch that the sink has yet to answer. Yields when to try again.
   Instant LandBesideSink(const FlyingPtr& flying);
   Duration TimeToCross() const;
@@ -94,6 +100,8 @@ class BatchesInFlight {
   const std::shared_ptr<uint64_t> bytes_sent_;
   const NodeShare& node_;
   const uint32_t site_logs_;
+  const Landers::Reach reach_;
+  const bool has_sink_;
   std::deque<FlyingPtr> flying_;
   size_t raw_bytes_ = 0;
   Position sent_through_ = 0;

@@ -7,6 +7,7 @@
 #include "core/runtime/ticks.h"
 #include "mirror/sites/awaited_word.h"
 #include "mirror/sites/following.h"
+#include "mirror/source/head_start.h"
 #include "mirror/source/seed_window.h"
 #include "mirror/source/seeder.h"
 #include "mirror/wire/admission.h"
@@ -35,6 +36,7 @@ Shipper::Shipper(OpenLog& open_log, Peer peer, PeerLink& link, const MirrorOptio
       early_(link.TakeEarlyProbe(open_log.id())),
       sender_(open_log, peer_, link, options, std::bind_front(&Shipper::OnReceipt, this)),
       scope_(open_log.context.CloseOnError()) {
+  head_start_.Spawn(LandAhead(open_log, peer_, link, options, early_ ? early_->asked_at : Now()));
   scope_.Spawn(Run());
 }
 
@@ -120,6 +122,8 @@ Task<> Shipper::Converse(Locate locate) {
   const bool is_early = heard.has_value();
   if (!is_early) heard = co_await Ask(held, {});
   const SinkState& sink = *heard;
+  const Duration trip = Now() - asked_at;
+  head_start_.Cancel();
   co_await YieldIfOutranked(open_log_, peer_.name, sink);
   if (sink.reign.IsForeignTo(ReignOf(open_log_))) co_await NamePredecessor(open_log_, *sink_);
   if (!sink.damage.empty()) throw DamageAtPeer(sink.damage);
@@ -134,13 +138,23 @@ Task<> Shipper::Converse(Locate locate) {
       .needs_seed = shared + 1 < FirstShippable(sink) || (sink.wants_rows && held > 0),
       .source_takes_writes = open_log_.state().settings.TakesWrites(),
       .shown_from = is_early ? held : 0};
+  // If the sink lacks what its landers have confirmed, landing it again may not help either.
+  const bool has_confirmed = shared >= open_log_.LastConfirmedBy(peer_.name);
   co_await TakeAnswer(sink, answer, was_outranked);
+  // A backlog gains nothing from one trip less, and may be on a link that has changed.
+  const bool is_current = 1ms * sender_.LagMs(false).value_or(0) < kLeastPatience;
+  const Grant grant = has_confirmed && is_current ? sink.grant.value_or(Grant{}) : Grant{};
+  // Or a node's first batches would all seem late on a long link.
+  if (grant && link_.copies().LateAlikeUntil() == 0s) link_.copies().NoteReceipt({0, trip, trip});
 
   const ShipDecision decision = co_await Decide(sink, answer, held);
   if (decision.next == ShipState::kSeeding) {
     co_await Seed(sink, *decision.filter);
   } else if (decision.next == ShipState::kStreaming) {
-    co_await sender_.Run({*sink_, route_, *decision.filter, shared + 1, held, sink.level});
+    sender_.on_grant = [this, filter = *decision.filter](const Grant& grant) {
+      evidence_.NoteGrant(grant, filter);
+    };
+    co_await sender_.Run({*sink_, route_, *decision.filter, shared + 1, held, sink.level, grant});
   }
 }
 

@@ -78,6 +78,7 @@ class Shipper {
   bool asked_while_outranked_ = false;  // For the watermark.
   Instant logged_at_ = Instant::min();
   Obstacle logged_obstacle_ = Obstacle::kOther;
+  Scope head_start_;  // Until the sink first answers.
   Scope scope_;
 };
 

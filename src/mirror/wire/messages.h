@@ -107,9 +107,10 @@ struct SinkState {
   FormatLevel level = FormatLevel::kUnknown;  // Of its log, which takes nothing from a higher one.
   Added<CatchUpGoal> catch_up;                // As it has stored it.
   Added<bool> wants_goal;                     // It has gone back since, so that no longer holds.
+  Added<Grant> grant;                         // As a receipt's. Only the log's origin is told it.
   HARBOR_FIELDS(takes_entries, last, last_term, has_source_last, reign, followed, origin_name,
                 filter, seed, may_go_back, progress, primaries, damage, wants_rows, lacks_room,
-                time, level, catch_up, wants_goal);
+                time, level, catch_up, wants_goal, grant);
 };
 
 // Asks, linearizably, where the sink stands. kCorrupt: its log is closed for having lost data.
@@ -185,15 +186,16 @@ struct Batch {
 // Of a batch that is sent to a lander.
 constexpr size_t kMaxLandingBytes = 192 * kKiB;
 
-// Consecutive entries of a grant's term, for a landing stream's owner to commit. They count once
-// all before them do. The same entries may land twice, and go to the sink as well.
+// Consecutive entries of one term of a grant's line, for a landing stream's owner to commit. They
+// count once all before them do. The same entries may land twice, and go to the sink as well.
 struct LandingBatch {
   LogId log{};
   GrantId grant;
-  TermId term{};
+  TermId term{};  // As the grant has it.
   Chunk chunk;
   Added<RelayBase> base;
-  HARBOR_FIELDS(log, grant, term, chunk, base);
+  Added<Bytes> begins;  // As Piece has it.
+  HARBOR_FIELDS(log, grant, term, chunk, base, begins);
 };
 
 // Every batch has landed, but for those that are refused.
@@ -208,7 +210,7 @@ struct Land {
   static constexpr std::string_view kMethod = "mirror.land";
   using Reply = Landed;
 
-  Route route;  // Of the first batch.
+  Route route;  // Of the first batch. From level 4, a door passes it on to the stream's owner.
   LogId stream{};
   int64_t lag_ms = 0;  // The worst of those logs'.
   bool compressed = false;
@@ -230,6 +232,21 @@ struct CheckIn {
 
   void CheckSender(const Signer& caller) const { caller.RequireSpeaksFor(source.name); }
   HARBOR_FIELDS(route, source, lag_ms, time, confirmed);
+};
+
+struct CheckedIn {
+  std::optional<SinkTime> time;
+  Grant grant;  // With the streams that the source should use.
+  HARBOR_FIELDS(time, grant);
+};
+
+// Takes the place of CheckIn now and then, from level 4, so that the grant follows its source.
+struct CheckInForGrant : CheckIn {
+  static constexpr std::string_view kMethod = "mirror.check_in_for_grant";
+  using Reply = CheckedIn;
+
+  NodeId sender{};
+  HARBOR_FIELDS(route, source, lag_ms, time, confirmed, sender);
 };
 
 // A piece of the source's rows, for a sink that is empty or already in this seed.

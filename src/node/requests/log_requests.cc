@@ -89,12 +89,15 @@ Sink& SinkFor(LogHost& host, const Route& route) {
   return host.Get(route.log).mirror.sink();
 }
 
+LogId Addressee(const auto& request) { return request.route.log; }
+LogId Addressee(const Land& request) { return request.stream; }
+
 // Answers here, or passes the request on to the log's owner if it asks for that.
 template <class Request, class Reply = typename Request::Reply>
 void HandleAtOwner(RpcServer& server, Cluster& cluster, LogHost& host,
                    Task<Reply> (*answer)(LogHost&, Request)) {
   server.Handle<Request>([&cluster, &host, answer](Request request) {
-    const NodeId owner = cluster.view().OwnerOf(request.route.log).node;
+    const NodeId owner = cluster.view().OwnerOf(Addressee(request)).node;
     if (!std::exchange(request.route.pass_on, false) || owner == cluster.self()) {
       return answer(host, std::move(request));
     }
@@ -109,7 +112,8 @@ Task<SinkState> OnProbe(LogHost& host, Probe request) {
   co_return co_await sink.Answer(std::move(request)).Get();
 }
 
-Task<std::optional<SinkTime>> OnCheckIn(LogHost& host, CheckIn request) {
+template <class Request>
+Task<typename Request::Reply> OnCheckIn(LogHost& host, Request request) {
   co_await host.WaitIfOpening(request.route.log);
   co_return SinkFor(host, request.route).Answer(request);
 }
@@ -387,7 +391,9 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   server.Handle<LossNotice>(
       [&cluster, &host](LossNotice notice) { return OnLossNotice(cluster, host, notice); });
   server.Handle<CheckIn>([&host](CheckIn request) { return OnCheckIn(host, std::move(request)); });
-  server.Handle<Land>([&host](Land request) { return OnLand(host, std::move(request)); });
+  server.Handle<CheckInForGrant>(
+      [&host](CheckInForGrant request) { return OnCheckIn(host, std::move(request)); });
+  HandleAtOwner<Land>(server, cluster, host, OnLand);
   server.Handle<AppendPieces>(
       [&host](AppendPieces request) { return host.Append(std::move(request)); });
   server.Handle<Collect>([&host](Collect request) { return host.Answer(std::move(request)); });

@@ -79,7 +79,7 @@ TEST(LostExtent, AWatermarkFromBeforeAStandbysLossConfirmsNoWaitAfterItIsAccepte
   // Batches and landing streams get through, so only the log's own answers are missing.
   scenario.intercept = [](const Scenario::Message& message) {
     return Scenario::Fate{.lost = message.method == "mirror.probe" ||
-                                  message.method == "mirror.check_in"};
+                                  message.method.starts_with("mirror.check_in")};
   };
   dr.ledger(kLog).AllowGoingBack();
   Lose(dr, lost.extent);

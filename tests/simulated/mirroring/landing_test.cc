@@ -5,6 +5,7 @@
 #include "log/commit/collection.h"
 #include "log/format/formats.h"
 #include "mirror/wire/messages.h"
+#include "storage/blocks/directory_listing.h"
 #include "storage/blocks/messages.h"
 #include "testkit/simulator/lost_extents.h"
 #include "testkit/simulator/operator.h"
@@ -445,7 +446,9 @@ TEST(Landing, ASinkWhoseRevocationIsFencedAnswersNoMoreBatches) {
       held_back = true;
       return Fate{.delay = 1s};
     }
+    // With no holder to vouch for it, the source's heir begins a line.
     return Fate{.lost = IsRequest(message, Land::kMethod) ||
+                        IsRequest(message, ListDirectories::kMethod) ||
                         (fenced && IsRequest(message, Probe::kMethod))};
   };
   scenario.Write();
@@ -463,17 +466,20 @@ TEST(Landing, ASourcesHeirNeedsNeitherToFindTheSinkNorToConnect) {
   Scenario scenario(QuietPair());
   AwaitLanding(scenario);
   scenario.RunFor(5s);
-  std::map<std::string, std::vector<std::string>> asked;
+  using Call = std::pair<std::string, std::string>;  // Its method, and where it went.
+  std::map<std::string, std::vector<Call>> asked;
   scenario.intercept = [&](const Message& message) {
-    if (CrossesLink(message)) asked[message.from.name].emplace_back(message.method);
+    if (!CrossesLink(message)) return Fate{};
+    if (message.method == Locate::kMethod) return Fate{.lost = true};
+    asked[message.from.name].emplace_back(message.method, message.to.name);
     return Fate{};
   };
   scenario.Owner(scenario.primary()).machine.Crash();
   scenario.AwaitWatermark(scenario.Write());
-  const std::vector<std::string>& by_heir = asked[scenario.Owner(scenario.primary()).name()];
+  const std::vector<Call>& by_heir = asked[scenario.Owner(scenario.primary()).name()];
   ASSERT_GE(by_heir.size(), 2);
-  EXPECT_EQ(by_heir[0], Probe::kMethod);
-  EXPECT_EQ(by_heir[1], Batch::kMethod);
+  EXPECT_EQ(by_heir[0].first, Probe::kMethod);
+  EXPECT_EQ(by_heir[1], Call(Land::kMethod, by_heir[0].second));
   scenario.Finish();
 }
 

@@ -1,12 +1,11 @@
-// What a log's move on the primary, which begins a new term, asks of its owner on DR.
+// What a term that begins a line asks of the log's owner on DR. line_test.cc has the other terms.
 
 #include <gtest/gtest.h>
 
 #include "cluster/members/records/levels.h"
-#include "storage/blocks/messages.h"
+#include "testkit/simulator/landing_pair.h"
 #include "testkit/simulator/lost_extents.h"
 #include "testkit/simulator/operator.h"
-#include "testkit/simulator/scenario.h"
 
 namespace harbor::simulate {
 namespace {
@@ -16,134 +15,13 @@ using Fate = Scenario::Fate;
 
 constexpr LogId kLog = Scenario::kLog;
 
-enum class Move : uint8_t { kPlanned, kKill };
-
-bool IsRequest(const Message& message, std::string_view method) {
-  return message.method == method && message.reply == nullptr;
-}
-
-// Whether DR's owner of the log is writing a block of this kind.
-bool WritesOnDr(const Message& message, StreamKind kind) {
-  if (!IsRequest(message, AppendBlocks::kMethod) || message.to.site != "dr") return false;
-  const CopyId copy = Unpack<AppendBlocks>(message.request).copy;
-  return copy.log == kLog && copy.kind == kind;
-}
-
-std::optional<BatchReceipt> ReceiptIn(const Message& message) {
-  if (message.method != Batch::kMethod || message.reply == nullptr || !message.reply->ok()) {
-    return std::nullopt;
-  }
-  return Unpack<BatchReceipt>(**message.reply);
-}
-
-// One log under a steady stream of writes, which all land.
-class LandingPair : public Scenario {
+class BreakingPair : public LandingPair {
  public:
-  explicit LandingPair(uint64_t seed, FormatLevel level = FormatLevel::kNewest)
-      : Scenario(SmallWrites(level), seed) {
-    AwaitMirrored(*this, primary());
-    // Sites note their reign's age when they first meet, which ends their grants.
-    RunFor(5s);
-    clients().Start(10ms);
-    RunFor(2s);
-  }
-
-  void MoveOnPrimary(Move move) {
-    Node& owner = Owner(primary());
-    if (move == Move::kKill) return owner.machine.Crash();
-    owner.machine.Spawn(owner.core->Leave());
-  }
-
- private:
-  static Plan SmallWrites(FormatLevel level) {
-    Plan plan = MakePlan();
-    plan.ceiling = level;
-    plan.sites[1].nodes = 12;
-    plan.every_value_bytes = 100;
-    plan.expiring_share = 0;
-    plan.options.open_log.extent_bytes = kMiB;
-    plan.options.blocks.journal_bytes = kMiB;
-    plan.engine.buffer_bytes = 64 * kMiB;
-    return plan;
+  explicit BreakingPair(uint64_t seed, FormatLevel level = FormatLevel::kNewest)
+      : LandingPair(seed, level) {
+    BreakLines();
   }
 };
-
-// The age of the oldest committed entry that a disaster would lose, by DR's answers as they leave.
-class Exposure {
- public:
-  explicit Exposure(Scenario& scenario) : scenario_(scenario) {}
-
-  void Saw(const Message& message) {
-    if (!IsOfBatch(message) || message.reply == nullptr || !message.reply->ok()) return;
-    if (const auto receipt = ReceiptIn(message)) {
-      safe_ = std::max(safe_, receipt->last);
-    } else if (Unpack<Landed>(**message.reply).refused.empty()) {
-      for (const LandingBatch& batch : BatchesIn(Unpack<Land>(message.request))) {
-        landed_.emplace(batch.chunk.first, batch.chunk.last);
-      }
-    }
-  }
-
-  Duration Sample() {
-    if (const Node* owner = scenario_.primary().Owner(kLog)) {
-      const auto entered = owner->machine.Enter();
-      const std::shared_ptr<ServedLog> log = owner->Find(kLog);
-      committed_at_.emplace(log->committed(), scenario_.world().elapsed());
-      safe_ = std::max(safe_, log->Watermark("dr").value_or(0));
-    }
-    for (const auto& [first, last] : landed_) {
-      if (first <= safe_ + 1) safe_ = std::max(safe_, last);
-    }
-    const auto oldest = committed_at_.upper_bound(safe_);
-    return oldest == committed_at_.end() ? 0s : scenario_.world().elapsed() - oldest->second;
-  }
-
- private:
-  Scenario& scenario_;
-  Position safe_ = 0;
-  std::set<std::pair<Position, Position>> landed_;
-  std::map<Position, Duration> committed_at_;
-};
-
-struct Cost {
-  Duration worst{};
-  Duration above_100ms{};  // For how long the exposure was.
-};
-
-enum class Trouble : uint8_t { kSlowCommits, kSlowCalls, kPause };
-
-Cost CostOfMove(LandingPair& pair, Move move, Trouble trouble, Duration delay) {
-  Node& sink = pair.Owner(pair.dr());
-  Exposure exposure(pair);
-  std::optional<Duration> taken_over_at;
-  pair.intercept = [&](const Message& message) {
-    exposure.Saw(message);
-    if (!taken_over_at && IsRequest(message, FenceLog::kMethod)) {
-      taken_over_at = pair.world().elapsed();
-    }
-    const bool is_call = message.from.name == sink.name() && message.reply == nullptr;
-    const bool is_slow =
-        trouble == Trouble::kSlowCalls ||
-        (trouble == Trouble::kSlowCommits && message.method == AppendBlocks::kMethod);
-    return Fate{.delay = is_call && is_slow ? delay : 0s};
-  };
-  Cost cost;
-  for (Duration time = -1s; time < 5s; time += 1ms) {
-    if (time == 0s) pair.MoveOnPrimary(move);
-    if (trouble == Trouble::kPause && taken_over_at) {
-      const Duration since = pair.world().elapsed() - *taken_over_at;
-      if (since <= 1ms) sink.machine.Pause();
-      if (since >= delay && sink.machine.loop().paused()) sink.machine.Resume();
-    }
-    pair.RunFor(1ms);
-    const Duration now = exposure.Sample();
-    if (time < 0s) continue;
-    cost.worst = std::max(cost.worst, now);
-    if (now > 100ms) cost.above_100ms += 1ms;
-  }
-  pair.intercept = nullptr;
-  return cost;
-}
 
 // Prints the table of journal/heirs-and-the-sink.md.
 TEST(NewTerm, DISABLED_Table) {
@@ -170,7 +48,7 @@ TEST(NewTerm, DISABLED_Table) {
 }
 
 TEST(NewTerm, OneCommitEndsTheGrantAddsTheTermAndMakesTheNextGrant) {
-  LandingPair pair(1);
+  BreakingPair pair(1);
   const Grant before = StateOf(pair, pair.dr()).grant;
   std::set<uint64_t> records;
   std::optional<BatchReceipt> first;
@@ -195,7 +73,7 @@ TEST(NewTerm, ASlowSinkCostsThreeOfItsCommits) {
   constexpr Duration kRound = 200ms;
   constexpr Duration kCommit = 2 * kRound;  // A stripe and its trailer.
   for (const Move move : {Move::kPlanned, Move::kKill}) {
-    LandingPair pair(1);
+    BreakingPair pair(1);
     const Cost cost = CostOfMove(pair, move, Trouble::kSlowCommits, kRound);
     EXPECT_GT(cost.worst / 1ms, kCommit / 1ms);
     EXPECT_LT(cost.worst / 1ms, (3 * kCommit + kRound) / 1ms);
@@ -205,7 +83,7 @@ TEST(NewTerm, ASlowSinkCostsThreeOfItsCommits) {
 }
 
 TEST(NewTerm, AProbeWaitsForNoCommitOfTheSinks) {
-  LandingPair pair(1);
+  BreakingPair pair(1);
   pair.intercept = [](const Message& message) {
     return Fate{.delay = WritesOnDr(message, StreamKind::kLog) ? 1s : 0s};
   };
@@ -224,7 +102,7 @@ TEST(NewTerm, AProbeWaitsForNoCommitOfTheSinks) {
 }
 
 // The record of a new term is committed, and the term's first entry is on no disk.
-void StopAtEmptyTerm(LandingPair& pair) {
+void StopAtEmptyTerm(BreakingPair& pair) {
   const TermId before = StateOf(pair, pair.dr()).grant.term;
   bool is_recording = false;
   bool is_appending = false;
@@ -243,7 +121,7 @@ void StopAtEmptyTerm(LandingPair& pair) {
 }
 
 TEST(NewTerm, AnHeirDropsTheGrantOfAnEmptyTerm) {
-  LandingPair pair(1);
+  BreakingPair pair(1);
   StopAtEmptyTerm(pair);
   ASSERT_TRUE(pair.monitor().grants(pair.dr()).GrantOf(kLog));
   pair.world().fabric().Cut("primary", "dr");
@@ -253,7 +131,7 @@ TEST(NewTerm, AnHeirDropsTheGrantOfAnEmptyTerm) {
 }
 
 TEST(NewTerm, AStandbyIsPromotedWithAnEmptyTerm) {
-  LandingPair pair(1);
+  BreakingPair pair(1);
   const Position landed = *pair.Watermark();
   StopAtEmptyTerm(pair);
   for (Node& node : pair.primary().nodes()) {
@@ -266,7 +144,7 @@ TEST(NewTerm, AStandbyIsPromotedWithAnEmptyTerm) {
 
 // A former owner's batch is answered between the record and the term's first entry.
 TEST(NewTerm, NoReceiptNamesTheGrantOfAnEmptyTerm) {
-  LandingPair pair(1);
+  BreakingPair pair(1);
   const TermId before = StateOf(pair, pair.dr()).grant.term;
   const std::string former = pair.Owner(pair.primary()).name();
   bool is_held_back = false;
@@ -298,7 +176,7 @@ INSTANTIATE_TEST_SUITE_P(Both, NewTermAtLevel,
 TEST_P(NewTermAtLevel, TheSinkMayLosePowerAtAnyBlock) {
   for (size_t blocks = 1; blocks <= 24; blocks += 2) {
     SCOPED_TRACE(blocks);
-    LandingPair pair(blocks, GetParam());
+    BreakingPair pair(blocks, GetParam());
     Node& sink = pair.Owner(pair.dr());
     size_t sent = 0;
     pair.intercept = [&](const Message& message) {
@@ -316,7 +194,7 @@ TEST_P(NewTermAtLevel, TheSinkMayLosePowerAtAnyBlock) {
 
 // An heir of the release before would keep it, and take the next term's entries for the last's.
 TEST(NewTerm, BelowLevel4NoGrantIsMadeForAnEmptyTerm) {
-  LandingPair pair(1, FormatLevel::kSafeguards);
+  BreakingPair pair(1, FormatLevel::kSafeguards);
   StopAtEmptyTerm(pair);
   EXPECT_FALSE(pair.monitor().grants(pair.dr()).GrantOf(kLog));
   pair.Finish();

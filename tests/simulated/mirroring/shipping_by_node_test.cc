@@ -60,6 +60,51 @@ TEST(ShippingByNode, TakesOneMessageATickForAllLogs) {
   scenario.Finish();
 }
 
+// A link with room takes each commit at once. That may cost a message for each, but no more.
+TEST(ShippingByNode, ByDefaultSendsEachEntryOnceAndSharesMessages) {
+  constexpr uint32_t kLogs = 40;
+  const Plan plan = PairOf(4, 9, kLogs);
+  // In their own stripes, a node's logs commit apart.
+  if (plan.options.open_log.landing_bytes == 0) GTEST_SKIP();
+  Scenario scenario(plan);
+  AwaitMirrored(scenario, scenario.primary());
+  scenario.clients().Start(5ms);
+  scenario.RunFor(6s);
+  scenario.clients().Start(300us);
+  scenario.RunFor(500ms);
+  std::map<std::string_view, size_t> calls;
+  std::set<std::pair<LogId, Position>> batches;
+  size_t copies = 0;
+  size_t link_bytes = 0;
+  size_t entry_bytes = 0;
+  scenario.intercept = [&](const Message& message) {
+    if (message.from.site == message.to.site) return Fate{};
+    if (message.reply != nullptr) {
+      link_bytes += message.reply->ok() ? (*message.reply)->size() : 0;
+      return Fate{};
+    }
+    link_bytes += message.request.size();
+    const bool is_named = ShipsEntries(message) || message.method == CopyReceipts::kMethod;
+    ++calls[!is_named ? "other" : ShipsEntries(message) ? "ship" : "receipts"];
+    if (message.method != Land::kMethod) return Fate{};
+    for (const LandingBatch& batch : BatchesIn(Unpack<Land>(message.request))) {
+      ++copies;
+      if (batches.emplace(batch.log, batch.chunk.first).second) {
+        entry_bytes += EntryBytesOf(batch.chunk);
+      }
+    }
+    return Fate{};
+  };
+  scenario.RunFor(1s);
+  EXPECT_GT(batches.size(), 1000);
+  EXPECT_LT(copies, batches.size() * 21 / 20);
+  EXPECT_LT(calls["ship"], batches.size() * 3 / 4);
+  EXPECT_LT(calls["receipts"], calls["ship"] / 3);
+  EXPECT_LE(calls["other"], 2 * kLogs);
+  EXPECT_LT(link_bytes, entry_bytes);
+  scenario.Finish();
+}
+
 // The standby's stripes in 60 rounds. The senders' messages come 0 to 2 ms late, and each sender's
 // lateness changes every time.
 constexpr int kRounds = 60;
