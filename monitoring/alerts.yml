@@ -182,6 +182,14 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.node }} is full in {{ $value | humanizeDuration }}."
 
+      # History may fill a standby's disks, so their rate says nothing. But it gives way in minutes.
+      - alert: HarborStandbyShortOfRoom
+        expr: max by (cluster) (harbor_cluster_short_of_room and harbor_cluster_primary == 0) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disks of {{ $labels.cluster }} are nearly full, though its history has given way."
+
       - alert: HarborDiskFull
         expr: harbor_disk_full == 1
         labels: {severity: critical}

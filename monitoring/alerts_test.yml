@@ -262,6 +262,21 @@ tests:
           - exp_labels: {severity: critical, cluster: p, node: filling}
             exp_annotations: {summary: "The disk of filling is full."}
 
+  - name: a standby warns once dropping history no longer makes room
+    interval: 1m
+    input_series:
+      - {series: 'harbor_cluster_short_of_room{cluster="dr",node="a"}', values: 0x10 1x5 0 1x40}
+      - {series: 'harbor_cluster_primary{cluster="dr",node="a"}', values: 0x60}
+      - {series: 'harbor_cluster_short_of_room{cluster="p",node="b"}', values: 1x60}
+      - {series: 'harbor_cluster_primary{cluster="p",node="b"}', values: 1x60}
+    alert_rule_test:
+      - {eval_time: 30m, alertname: HarborStandbyShortOfRoom}
+      - eval_time: 40m
+        alertname: HarborStandbyShortOfRoom
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster: dr}
+            exp_annotations: {summary: "The disks of dr are nearly full, though its history has given way."}
+
   - name: a disk that is slow most of the time warns, and a brief spell does not
     interval: 1m
     input_series:

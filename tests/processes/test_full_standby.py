@@ -2,8 +2,10 @@
 
 import os
 import random
+import re
 
 from harness import wait_until
+from test_monitoring import fetch
 
 MIB = 2**20
 
@@ -26,6 +28,8 @@ def fill(start_pair, more_settings):
     config.write_text(config.read_text().replace('disk_limit = "96MiB"', 'disk_limit = "26MiB"'))
     pair.start(*nodes)
     wait_until(lambda: all(node["full"] for node in pair.status("dr")["nodes"]), "full disks")
+    wait_until(lambda: re.search(r"^harbor_cluster_short_of_room{.*} 1$",
+                                 fetch(pair, nodes[0], "/metrics"), re.M), "the alert's metric")
     return pair, client, keys
 
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <span>
 
+#include "cluster/members/placement/giving_way.h"
 #include "cluster/members/placement/health.h"
 #include "core/runtime/call_counts.h"
 #include "core/runtime/stages.h"
@@ -74,6 +75,8 @@ void AddCluster(const Series& node, const View& view) {
              "Whether the cluster is the primary.");
   node.Gauge("harbor_cluster_deposed", settings.role == Role::kDeposed,
              "Whether the cluster was the primary and has been replaced.");
+  node.Gauge("harbor_cluster_short_of_room", MustGiveWay(view, GiveWay::kOldestHistory),
+             "Whether so little disk space is left that history gives way.");
   node.Gauge("harbor_cluster_witness", settings.witness.has_value(),
              "Whether the cluster has a witness.");
   node.Gauge(
