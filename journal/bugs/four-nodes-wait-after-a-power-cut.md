@@ -1,6 +1,6 @@
 # A 3x site of four nodes serves nothing after a power cut if one stays off (open)
 
-**Found by** a model that listed the documents' caveats. The manual's own example has four nodes.
+**Found by** a model that listed the documents' caveats. The manual's own example had four nodes. It now has six, as does `harbor init` on one machine, and `harbor config check` says what fewer give up.
 
 **Cause** A commit needed three of four holders. Two of those may come back with old disks, so the three that answer could not rule out a write that only the fourth still has.
 

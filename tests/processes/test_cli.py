@@ -50,6 +50,21 @@ def test_bad_usage_names_the_cause_and_writes_nothing(tmp_path, args, cause):
     assert not list(tmp_path.iterdir())
 
 
+@pytest.mark.parametrize("args, nodes, note", [
+    ([], 6, "the power did not fail everywhere at once"),
+    (["--nodes", 4], 4, "if any node stays off"),
+    (["--nodes", 5], 5, "if more than 1 node stays off"),
+    (["--nodes", 6, "--hosts", "127.0.0.1/a,127.0.0.2/a,127.0.0.3/b"], 6, "if any node stays off"),
+    (["--nodes", 10], 10, None),
+    (["--code", "rs(10,4)"], 18, None),
+])
+def test_the_check_says_what_few_nodes_give_up(init_site, args, nodes, note):
+    verdict, *notes = init_site("east", "--role", "primary", *args).run(
+        "config", "check").stdout.splitlines()
+    assert verdict.endswith(f"{nodes} nodes.")
+    assert [note in line for line in notes] == [True] if note else notes == []
+
+
 def test_a_mistake_in_the_file_is_named_with_its_line(init_site):
     site = init_site("east", "--role", "primary")
     lines = site.config.read_text().splitlines()
@@ -120,8 +135,8 @@ def test_additions_keep_the_operators_comments(init_site, tmp_path):
     site.run("user", "add", "--file", "ann", "--access", "read-only",
              "--password-file", tmp_path / "pw")
     assert site.config.read_text().startswith(before)
-    assert len(site.processes("node")) == 7
-    assert (site.tls_dir / "members/east-6.key").exists()
+    assert len(site.processes("node")) == 8
+    assert (site.tls_dir / "members/east-7.key").exists()
 
 
 @pytest.mark.parametrize("line_end", ["\n", "\r\n"])

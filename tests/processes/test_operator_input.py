@@ -39,7 +39,7 @@ def test_added_nodes_follow_the_clusters_own_ports(init_site):
     site = init_site("east", "--role", "primary")
     site.run("nodes", "add", "--nodes", 2)
     ports = [int(node["client"].rpartition(":")[2]) for node in site.processes("node")]
-    assert ports == [site.ports.base + 10 + 3 * i for i in range(7)]
+    assert ports == [site.ports.base + 10 + 3 * i for i in range(8)]
 
 
 def test_only_an_evicted_node_is_removed_from_the_file(init_site):
@@ -54,7 +54,8 @@ def test_only_an_evicted_node_is_removed_from_the_file(init_site):
     assert site.config.read_text() == before
 
     site.run("nodes", "remove", "east-1")
-    assert [node["name"] for node in site.processes("node")] == [f"east-{i}" for i in (0, 2, 3, 4)]
+    names = [node["name"] for node in site.processes("node")]
+    assert names == [f"east-{i}" for i in (0, 2, 3, 4, 5)]
     assert site.config.read_text().endswith("# Ask the night shift first.\n")
     site.wait_serving()
 

@@ -3,15 +3,28 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/verbs/setup.h"
+#include "cluster/members/placement/domains.h"
 #include "core/system/posix_disk.h"
 #include "front/config/etcd_key_pair.h"
 #include "front/config/print.h"
 #include "front/config/tls_folder.h"
+#include "front/status/power_cut_advice.h"
 
 namespace harbor {
 namespace {
 
 using Json = nlohmann::ordered_json;
+
+void NotePowerCuts(const Config& config) {
+  MachineCount machines;
+  std::vector<std::string> domains;
+  for (const NodeConfig& node : config.nodes) {
+    if (machines.Add(node.AsMember())) domains.push_back(node.domain);
+  }
+  if (const auto note = AdviceOnPowerCuts(config.core.initial.code, domains)) {
+    fmt::print("{} {}\n", note->problem, note->action);
+  }
+}
 
 class ConfigCheck : public Verb {
  public:
@@ -29,6 +42,7 @@ class ConfigCheck : public Verb {
       fmt::print("{}", ConfigText(config));
     } else {
       fmt::print("{} is good: cluster {}, {} nodes.\n", path_, config.name(), config.nodes.size());
+      NotePowerCuts(config);
     }
     return kExitSuccess;
   }

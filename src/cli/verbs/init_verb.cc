@@ -1,4 +1,5 @@
 #include "cli/verbs/setup.h"
+#include "cluster/members/placement/power_cuts.h"
 #include "core/base/slots.h"
 #include "core/system/posix_disk.h"
 #include "front/config/print.h"
@@ -10,6 +11,10 @@ namespace harbor {
 namespace {
 
 namespace fs = std::filesystem;
+
+// To do without m nodes, which whole copies can after a power cut only if they had all their
+// holders.
+size_t EnoughNodes(Code code) { return std::max<size_t>(code.width() + code.m, MostHolders(code)); }
 
 class Init : public Verb {
  public:
@@ -108,7 +113,7 @@ class Init : public Verb {
     config.client_tls = secure_ || !local;
     AddEtcdMembers(config, etcd_hosts_.empty() ? ChooseEtcdHosts(machines) : etcd_hosts_,
                    placement_.BasePortFor(config));
-    placement_.AddTo(config, local ? initial.code.width() + initial.code.m : 0);
+    placement_.AddTo(config, local ? EnoughNodes(initial.code) : 0);
 
     initial.logs = peers.empty() ? config.nodes.size() : peers.front().core.initial.logs;
     if (logs_ != 0) initial.logs = logs_;

@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <list>
 
-#include "cluster/members/placement/power_cuts.h"
 #include "cluster/members/site/founders.h"
 #include "front/status/clock_advice.h"
 #include "front/status/cores_report.h"
 #include "front/status/etcd_advice.h"
 #include "front/status/fence_report.h"
 #include "front/status/link_advice.h"
+#include "front/status/power_cut_advice.h"
 #include "front/status/role_advice.h"
 #include "front/status/user_advice.h"
 #include "front/status/words.h"
@@ -372,32 +372,15 @@ void AdviseOnNodes(const Report& report, AdviceList& advice) {
                     std::string(action)});
 }
 
-// Said beforehand, since nothing can be done about it afterwards but to bring the nodes back.
 void AdviseOnPowerCuts(const Report& report, AdviceList& advice) {
-  const Code code = report.code;
-  if (code.k > 1) return;
-  std::map<std::string_view, size_t> in_domain;
   std::set<std::string> machines;
-  size_t nodes = 0;
-  size_t holders = 0;
+  std::vector<std::string> domains;
   for (const NodeReport& node : report.nodes) {
-    if (node.duty != Duty::kServing || !IsFirstOfItsMachine(node, machines)) continue;
-    ++nodes;
-    if (++in_domain[node.domain] <= code.m) ++holders;
+    if (node.duty == Duty::kServing && IsFirstOfItsMachine(node, machines)) {
+      domains.push_back(node.domain);
+    }
   }
-  if (code.m == 0 || (holders >= MostHolders(code) && OutwaitsPowerCuts(code, nodes))) return;
-  const size_t may_stay_off = holders - std::min(holders, code.width() + MostLate(code));
-  const std::string when =
-      may_stay_off >= code.m ? "nodes stay off, and the power did not fail everywhere at once"
-      : may_stay_off == 0
-          ? "any node stays off"
-          : "more than " + CountText(may_stay_off, "node stays", "nodes stay") + " off";
-  advice.push_back(
-      {Severity::kNote, "power-cut",
-       fmt::format("After a power cut of this whole site, its logs may stay closed if {}.", when),
-       fmt::format("Starting those nodes opens them. A site of {} nodes in as many failure domains "
-                   "does without {}.",
-                   2 * MostHolders(code) - 2, code.m)});
+  if (auto note = AdviceOnPowerCuts(report.code, domains)) advice.push_back(std::move(*note));
 }
 
 void AdviseOnStripes(const Report& report, AdviceList& advice) {
