@@ -11,6 +11,7 @@
 #include "core/system/asio_loop.h"
 #include "core/system/cpu_quota.h"
 #include "core/system/cpu_time.h"
+#include "core/system/memory_keeper.h"
 #include "core/system/ntp.h"
 #include "core/system/posix_disk.h"
 #include "core/system/power_meter.h"
@@ -115,6 +116,7 @@ class NodeProcess {
   Task<> Run(RecoverCluster recover, PromoteUnattended promote) {
     // A sanitizer replaces the allocator, and its own memory would count.
     if (TuneAllocator()) {
+      StartMemoryKeeper();
       scope_.Spawn(GovernMemory(config_.memory_bytes, std::bind_front(&NodeProcess::Share, this)));
     }
     network_.Listen(JoinAddress(ip_, node_.port), node_.address());

@@ -68,6 +68,8 @@ Task<> Applier::Run() {
 Task<> Applier::OpenAndFollow() {
   failure_ = {};
   StepTimes steps;
+  Reading reading;
+  ReadPastWarmTail(reading);
   co_await files_.LocateBorrowed();
   std::unique_ptr<Engine> engine = co_await engines_.Open(files_);
   steps.Note("tables");
@@ -75,7 +77,15 @@ Task<> Applier::OpenAndFollow() {
   engine_ = std::move(engine);
   backlog_.NoteOpened(Now(), applied());
   progressed_.Notify();
-  co_await FirstOf(Follow(std::move(steps)), Finish(failure_.Get()));
+  co_await FirstOf(Follow(std::move(steps), reading), Finish(failure_.Get()));
+}
+
+// While the tables open, which takes longer.
+void Applier::ReadPastWarmTail(Reading& reading) {
+  const WarmTails* tails = context_.node->warm_tails;
+  const Position from = tails != nullptr ? tails->NextAfter(context_.claim.log()) : 0;
+  if (from < entries_.first() || from > entries_.last() || entries_.SeemsLargeAt(from)) return;
+  reading.Add(from, entries_.Read(from, kApplyBytes, Priority::kRead));
 }
 
 Task<> Applier::AdoptWarmTail(Engine& engine) {
@@ -140,16 +150,16 @@ Position Applier::Next() const {
 }
 
 // Clients wait for this after a takeover, so it reads the next entries while it applies the last.
-Task<> Applier::Replay(StepTimes steps) {
+Task<> Applier::Replay(StepTimes steps, Reading& reading) {
   const Position first = Next();
   const Position end = entries_.last();
-  Gather<std::vector<RunPtr>> reading;
   const auto read = [&](Position from) {
-    reading.Add(0, entries_.Read(from, kApplyBytes, Priority::kRead));
+    reading.Add(from, entries_.Read(from, kApplyBytes, Priority::kRead));
   };
   for (Position from = Next(); from <= end && from == Next();) {
     if (reading.pending() == 0) read(from);
     auto finished = co_await reading.Next();
+    if (finished->tag != from) continue;  // The warm tail did not fit.
     std::vector<RunPtr> runs = std::move(*finished->result);
     steps.Note("read");
     from = runs.back()->last + 1;
@@ -163,8 +173,8 @@ Task<> Applier::Replay(StepTimes steps) {
                steps.Describe());
 }
 
-Task<> Applier::Follow(StepTimes steps) {
-  co_await Replay(std::move(steps));
+Task<> Applier::Follow(StepTimes steps, Reading& reading) {
+  co_await Replay(std::move(steps), reading);
   broken_by_.reset();
   while (true) {
     while (Next() > entries_.last()) {

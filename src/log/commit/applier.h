@@ -71,8 +71,11 @@ class Applier {
   Task<> Run();
   Task<> OpenAndFollow();
   Task<> AdoptWarmTail(Engine& engine);
-  Task<> Replay(StepTimes steps);
-  Task<> Follow(StepTimes steps);
+  // At most one read of entries. Its tag is the first position.
+  using Reading = Gather<std::vector<RunPtr>>;
+  void ReadPastWarmTail(Reading& reading);
+  Task<> Replay(StepTimes steps, Reading& reading);
+  Task<> Follow(StepTimes steps, Reading& reading);
   Task<> MeasureRate();
   Task<> CloseOnceStuck();
   uint64_t TablePace(Priority priority) const;

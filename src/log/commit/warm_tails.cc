@@ -32,6 +32,11 @@ Task<Position> WarmTails::Add(WarmEntries entries) {
   co_return next;
 }
 
+Position WarmTails::NextAfter(LogId log) const {
+  const auto found = tails_.find(log);
+  return found != tails_.end() ? found->second.last + 1 : 0;
+}
+
 Task<std::unique_ptr<WarmBuffer>> WarmTails::Take(Found found) {
   const auto turn = co_await adding_.Lock();
   const auto held = tails_.extract(found.log);

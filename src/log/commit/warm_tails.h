@@ -28,7 +28,7 @@ struct WarmEntries {
 //
 // Invariant: a tail is used only if it begins where the heir's tables end, and the heir's log has
 // its last entry in the same term. Two logs with one term at a position agree up to there, so it
-// holds just what a replay would apply. See journal/warm-heirs.md.
+// holds just what a replay would apply. testkit/model/warm_heirs.pml checks it.
 class WarmTails {
  public:
   // A tail that gets no entries for this long is dropped. Even an idle log stores some sooner.
@@ -37,6 +37,9 @@ class WarmTails {
   explicit WarmTails(EngineFactory& engines) : engines_(engines) {}
 
   Task<Position> Add(WarmEntries entries);
+
+  // The position that follows the log's tail, or 0 if there is none. It may yet not fit.
+  Position NextAfter(LogId log) const;
 
   // What a takeover has found.
   struct Found {
