@@ -41,3 +41,25 @@ Pieces overlap only once they have reached full size, which shows that the link 
 The sink still refuses a piece that comes out of order, and the source then asks where to go on. We think that the sink's flush, for which it stops every 32 MiB, is the next limit.
 
 `verify` had the same flaw: the peer hashed a stretch only after the source had. The source now works one stretch ahead. With 16 million keys that took 5.6 s in place of 8.3, and 8.0 in place of 11.1 with 4 nodes down (one run each).
+
+## A few logs at a time
+
+**Problem.** All logs seeded at once, and each kept every entry meanwhile. 800 TB takes 37 days over Tidewater's link, and a study of 0.4.1 put the kept entries at 4 to 8 TB a server.
+
+| Option | Verdict |
+| --- | --- |
+| A limit on each node | A node has one log by default, so it limits nothing. |
+| A fixed number in the site | With a quick link, 32 logs in fours would take eight times as long as before. |
+| Tickets in etcd | They need an owner, an expiry and a format, for something that only decides when. |
+| **Four lines, in which a log asks the one ahead** | Chosen. It goes when that one is done, or spends a fifth of its time reading. So seeds are added until the link holds them back. |
+
+**The invariant.** A log that waits is trimmed only through an end that it had when its peer was empty and needed a seed. It is then just as if the peer had been added later. An empty log on a standby serves no reads and cannot be promoted, as before.
+
+Three things were found on the way, all before any run.
+
+- A former owner that is cut off hears nobody ahead, and would begin a seed from an end that its heir has trimmed. So an owner proves itself before its first piece, and a log trims only after a minute in line. `seed_line.pml` fails without either.
+  **A first piece that is over a minute late can still do that.** No copy is then wrong, but the peer asks for a reseed.
+- A confirming user's reply waits for the next piece of a seed, which would have been days away. Such a log does not wait. **A site with confirming users in every log therefore gains nothing.**
+- A seed that only fails would have stopped its line for ever. It counts only while the peer takes its pieces.
+
+The fifth is a guess, and no long seed was timed. Reading takes no time in the simulator, so only a unit test has a quick seed.

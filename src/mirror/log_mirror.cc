@@ -124,6 +124,11 @@ std::map<std::string, PeerStatus> LogMirror::status() const {
   return peers;
 }
 
+SeedStanding LogMirror::SeedStandingAt(const std::string& peer) const {
+  const auto shipper = shippers_.find(peer);
+  return shipper != shippers_.end() ? shipper->second->seed_standing() : SeedStanding::kUnknown;
+}
+
 Task<> LogMirror::AwaitShipped() {
   const auto served = open_log_.served();
   const auto is_behind = [&](const auto& one) {

@@ -19,6 +19,7 @@ class LogMirror {
   // For the log's heir.
   Task<> StoreWatermarks();
   std::map<std::string, PeerStatus> status() const;
+  SeedStanding SeedStandingAt(const std::string& peer) const;
   // Returns once every peer to which entries are flowing holds them all.
   Task<> AwaitShipped();
   // The worst lag that this log's traffic shows, in either direction.

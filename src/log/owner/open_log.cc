@@ -147,6 +147,7 @@ class OpenLog::Served final : public ServedLog {
 
   Position SeedReach(std::string_view peer) const override {
     if (closed() || !open_log_->WatermarksAreOfThisEra()) return 0;
+    open_log_->confirming_at = Now();
     return open_log_->watermarks().SeedReach(peer);
   }
 
@@ -291,6 +292,11 @@ void OpenLog::MoveWatermark(const std::string& peer, WatermarkMove move) {
     }
   }
   served_->watermark_moved().Notify();
+}
+
+void OpenLog::SetSeedStart(const std::string& peer, Position position) {
+  HARBOR_CHECK(position <= entries.last() && !watermarks_.Of(peer));
+  watermarks_.SetSeedStart(peer, position);
 }
 
 void OpenLog::SetSeedReach(const std::string& peer, Position position) {

@@ -32,6 +32,7 @@ class OpenLog : public LogStore {
   void MoveWatermark(const std::string& peer, WatermarkMove move);
   // As Watermarks'.
   void SetSeedReach(const std::string& peer, Position position);
+  void SetSeedStart(const std::string& peer, Position position);
   // The peer's watermark, or one that was withdrawn or stored, which tells it how much it has lost.
   Position LastConfirmedBy(std::string_view peer) const;
   // The most that the peer can have confirmed to this owner or an earlier one. No answer of the
@@ -69,7 +70,8 @@ class OpenLog : public LogStore {
   LogEntries entries;
   Mutex turn;  // Held by whoever is adding to the log, or changing who may.
   Signal receipts_wanted;
-  uint64_t reads = 0;  // Of clients, which placement counts as load.
+  uint64_t reads = 0;                      // Of clients, which placement counts as load.
+  Instant confirming_at = Instant::min();  // When a reply last looked for its peers' receipts.
   std::map<std::string, Filter, std::less<>> peer_filters;  // As told to this owner.
   Arrears arrears{OwedBy(state())};
   Applier applier;

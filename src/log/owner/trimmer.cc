@@ -43,7 +43,7 @@ Trimmer::Trimmer(LogContext& context, Directory& directory, LogWriter* writer, L
 Position Trimmer::LowestWatermark() const {
   Position lowest = entries_.last();
   for (const Peer& peer : directory_.state().settings.peers) {
-    lowest = std::min(lowest, watermarks_.Of(peer.name).value_or(0));
+    lowest = std::min(lowest, watermarks_.NeedsNoneThrough(peer.name));
   }
   return lowest;
 }

@@ -22,6 +22,10 @@ Position Watermarks::Highest(std::string_view peer) const { return Find(peer).hi
 
 Position Watermarks::SeedReach(std::string_view peer) const { return Find(peer).seed_reach; }
 
+Position Watermarks::NeedsNoneThrough(std::string_view peer) const {
+  return Of(peer).value_or(Find(peer).seed_start);
+}
+
 bool Watermarks::Move(const std::string& peer, WatermarkMove move) {
   switch (move.kind) {
     case WatermarkMove::Kind::kRaise:
@@ -45,6 +49,10 @@ bool Watermarks::Move(const std::string& peer, WatermarkMove move) {
 
 void Watermarks::SetSeedReach(const std::string& peer, Position position) {
   marks_[peer].seed_reach = position;
+}
+
+void Watermarks::SetSeedStart(const std::string& peer, Position position) {
+  marks_[peer].seed_start = position;
 }
 
 }  // namespace harbor

@@ -43,15 +43,21 @@ class Watermarks {
   // As ServedLog's.
   Position SeedReach(std::string_view peer) const;
 
+  // The peer needs no entry through this position: it holds them, or its seed will start later.
+  Position NeedsNoneThrough(std::string_view peer) const;
+
   // False for a receipt that is no news, which changes nothing.
   bool Move(const std::string& peer, WatermarkMove move);
-  // It lasts until the peer's watermark next moves.
+  // These last until the peer's watermark next moves.
   void SetSeedReach(const std::string& peer, Position position);
+  // The peer has no watermark, and any seed of it will start at this position or later.
+  void SetSeedStart(const std::string& peer, Position position);
 
  private:
   struct Mark {
     std::optional<Position> confirmed;
     bool withdrawn = false;
+    Position seed_start = 0;
     Position seed_reach = 0;
     Position highest = 0;
   };

@@ -147,9 +147,10 @@ Task<> Shipper::Converse(Locate locate) {
   // Or a node's first batches would all seem late on a long link.
   if (grant && link_.copies().LateAlikeUntil() == 0s) link_.copies().NoteReceipt({0, trip, trip});
 
+  if (!sink.seed.copying && !answer.needs_seed) seed_pace_.NoteNoSeed();
   const ShipDecision decision = co_await Decide(sink, answer, held);
   if (decision.next == ShipState::kSeeding) {
-    co_await Seed(sink, *decision.filter);
+    co_await Seed(sink, *decision.filter, held);
   } else if (decision.next == ShipState::kStreaming) {
     sender_.on_grant = [this, filter = *decision.filter](const Grant& grant) {
       evidence_.NoteGrant(grant, filter);
@@ -306,13 +307,18 @@ void Shipper::Refuse(Obstacle obstacle, const std::string& why) {
   throw Error(Fault::kRefused, why);
 }
 
-Task<> Shipper::Seed(SinkState sink, Filter filter) {
+Task<> Shipper::Seed(SinkState sink, Filter filter, Position held) {
   HARBOR_CHECK(progress_.seeding() && !open_log_.watermarks().Of(peer_.name));
+  seed_pace_.NoteWanted(Now());
+  if (sink.last == 0 && !co_await seed_line_.AwaitTurn(held)) co_return seed_pace_.NoteAlive(Now());
   Seeder seeder = co_await Seeder::For(open_log_, route_, std::move(sink), std::move(filter));
   SeedWindow window(std::min(options_.window_bytes / 2, kFullCommitBytes));
   while (!seeder.finished()) {
     // It is read while earlier ones cross the link.
+    const Instant began = Now();
     SeedRows piece = co_await seeder.NextPiece(window.piece_bytes());
+    seed_pace_.NoteRead(Now() - began, Now());
+    if (piece.from_row.empty()) co_await seed_line_.ConfirmStart();
     piece.reign = ReignOf(open_log_);
     piece.level = open_log_.state().settings.level;
     const size_t bytes = piece.rows.size();
@@ -336,6 +342,7 @@ Task<> Shipper::Seed(SinkState sink, Filter filter) {
 Task<Empty> Shipper::NoteReach(Task<Empty> receipt, size_t bytes, Position newest) {
   co_await receipt;
   seed_bytes_ += bytes;
+  seed_pace_.NoteAlive(Now());
   open_log_.SetSeedReach(peer_.name, newest);
   co_return {};
 }

@@ -5,6 +5,7 @@
 #include "mirror/sites/catch_up.h"
 #include "mirror/source/batch_sender.h"
 #include "mirror/source/peer_progress.h"
+#include "mirror/source/seed_line.h"
 
 namespace harbor {
 
@@ -24,6 +25,7 @@ class Shipper {
   Future<> StoreWatermark() { return Start(scope_, evidence_.StoreWatermark()); }
   PeerStatus status() const;
   bool streaming() const { return progress_.state() == ShipState::kStreaming; }
+  SeedStanding seed_standing() const { return seed_pace_.standing(Now()); }
   // The lag, while entries are flowing; otherwise 0.
   Duration active_lag() const;
 
@@ -48,7 +50,7 @@ class Shipper {
   Position SharedPosition(const SinkState& sink, Position asked_last);
   Position FirstShippable(const SinkState& sink) const;
   [[noreturn]] void Refuse(Obstacle obstacle, const std::string& why);
-  Task<> Seed(SinkState sink, Filter filter);
+  Task<> Seed(SinkState sink, Filter filter, Position held);
   Task<Empty> NoteReach(Task<Empty> receipt, size_t bytes, Position newest);
   void OnReceipt(Position position);
   void MoveWatermark(std::optional<WatermarkMove> move);
@@ -67,6 +69,8 @@ class Shipper {
   PeerProgress progress_;
   std::optional<EarlyProbe> early_;
   BatchSender sender_;
+  SeedLine seed_line_{open_log_, peer_.name, options_.window_bytes};
+  SeedPace seed_pace_;
   uint64_t seed_bytes_ = 0;
   Instant seeded_at_{};  // When the sink last took a piece.
 

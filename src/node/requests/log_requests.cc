@@ -139,6 +139,10 @@ Task<Empty> OnForgetWatermark(LogHost& host, ForgetWatermark request) {
   co_return {};
 }
 
+Task<SeedStanding> OnGetSeedStanding(LogHost& host, GetSeedStanding request) {
+  co_return host.Get(request.log).mirror.SeedStandingAt(request.peer);
+}
+
 Task<Empty> OnLossNotice(Cluster& cluster, LogHost& host, LossNotice notice) {
   CheckRoute(host, notice.route);
   for (const Peer& peer : host.view().settings.peers) {
@@ -381,6 +385,8 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   HandleAtOwner(server, cluster, host, OnProbe);
   HandleAtOwner(server, cluster, host, ToSink<Batch>);
   server.Handle<SeedRows>([&host](SeedRows request) { return ToSink(host, std::move(request)); });
+  server.Handle<GetSeedStanding>(
+      [&host](GetSeedStanding request) { return OnGetSeedStanding(host, std::move(request)); });
   server.Handle<ForgetWatermark>(
       [&host](ForgetWatermark request) { return OnForgetWatermark(host, std::move(request)); });
   server.Handle<Recall>([&host](Recall request) { return OnRecall(host, std::move(request)); });
