@@ -19,7 +19,7 @@ A profile of one put applying at 0.7 µs of CPU an entry, so most of that time w
 ## The invariant
 
 A warm tail is used only if it begins where the heir's tables end, and the heir's log has its last entry in the same term. So it holds just what a replay would apply.
-It is a cache. The takeover finds the log's end without it, so nothing in commits, fencing or trims changed, and no model did. The simulator's ledgers check each adopted entry as they check a replayed one.
+It is a cache. The takeover finds the log's end without it, so nothing in commits, fencing or trims changed, and no model did at first. The simulator's ledgers check each adopted entry as they check a replayed one.
 
 ## Decisions
 
@@ -49,3 +49,32 @@ At a load of about 110, three kills took 120, 146 and 166 ms, and three silences
 - **A kill.** In three traced kills the node was marked down after 25 to 59 ms, the log was open 53 to 65 ms later, and its tables took 13 to 20 more. Replay was 3 to 14. The takeover's steps are serial calls to etcd and to holders, and each waits for a core.
 - **A silence.** A node is marked down after 323 to 376 ms: the least silence of 300, and up to 83 until its next answer was due. So 300 ms in all needs a least silence of about 200. Stalls of 200 to 300 ms would then become takeovers, with their writes of unknown outcome. The limit was left as it is.
 - **Nodes with many logs** are not warmed. Their buffers are smaller, and their logs go to several heirs.
+
+## A second look
+
+**The model.** `warm_heirs.pml` came later, with a second reading of the code, and found no fault. It fails without any one of five rules. A tail's entries are not checked against the term before them, as Raft's are.
+That is safe only because a log that goes back ends its epoch.
+
+**A dead process is silent until its memory is freed.** Linux does that before it closes the sockets. A small program took 27 to 36 ms with 200 MB, and 165 to 229 with 1 GB, from the signal to the end of its socket.
+With a second process that shares the memory and no file, it took 0.1 to 0.3 ms at either size, three times each. Every node now has one. It gains nothing if both are killed, as the kernel does when it is out of memory.
+
+**The heir also reads the rest of the tail while its tables open.**
+
+These are three turns of `bench/stall_lag.py resume` at high priority, on twelve cores of a machine with a load of 65 to 90, with the disks in memory. Its nodes are far smaller than 1 GB. The quiet machine was not free.
+
+| Nine faults of each kind, ms: the median; the range | Before | After |
+| --- | --- | --- |
+| A killed node is marked down (the second process) | 33; 26 to 39 | 19; 12 to 36 |
+| A warm heir waits to read the tail after a kill (the early read) | 16; 0 to 25 | 0; 0 to 9 |
+| **An heir takes a write after a kill** | 140; 108 to 177 | 108; 91 to 150 |
+| **After a silence** | 462; 419 to 602 | 451; 425 to 724 |
+
+Three further runs of the newer build, not in turns, had kills of 78 to 185 ms and silences of 415 to 849. **Neither target is met.**
+
+**Why an heir is sometimes cold.** In 4 of the 60 faults of all ten runs, all at the same point of the script, the heir replayed 114,000 entries, which cost 180 to 320 ms more. Every owner plans as if it alone had died, so all seven logs were feeding the one lightest node.
+We think that it ran out of room, since it has 256 MiB for them. That may be the untraced 1,823 ms too. It is not fixed: spreading the heirs would give a dead node's log to a busier node than need be.
+
+**Silence was left alone.** A stall of 250 ms must not become a takeover, and an answer is due only every 83 ms. So the mark comes at 300 to 383 ms, and the takeover adds 60 to 150.
+An earlier mark needs a false alarm to be harmless first. The woken owner would have to learn from its heir which of its writes were kept, and that was not built.
+
+**Wrong guess:** that RocksDB's file of options, which it writes and parses again at each opening, was much of the 10 to 25 ms for the tables. An empty database opens in 2.3 to 5.3 ms of CPU, with or without it.
