@@ -27,7 +27,7 @@ std::vector<Stripe> SyncedBlocks::Add(Code of_site, NodeId node, const AppendBlo
     const size_t holders = std::distance(lengths_.lower_bound({id.extent, NodeId{}}),
                                          lengths_.upper_bound({id.extent, NodeId{UINT32_MAX}}));
     const size_t lacking = id.offset > 0 ? holders - blocks.size() : 0;
-    if (blocks.size() < code.width() || lacking > MostLate(of_site)) continue;
+    if (blocks.size() < code.width() || lacking > MostLate(code)) continue;
     std::vector<BytesView> copies;
     for (const auto& [holder, bytes] : blocks) {
       copies.push_back(bytes);

@@ -50,11 +50,15 @@ Task<std::unique_ptr<ExtentWriter>> LogContext::OpenExtent(
   const FeedOptions feeding{
       Priority::kCommit, options.slow_holder,
       hands_over ? std::min(options.hand_over_after, options.slow_holder / 2) : 0s};
+  // A landing stream's code has more parity, so more of its holders may be late. Every write of a
+  // site waits for some stream. See journal/more-late-holders.md.
+  const Code code =
+      CommitRule::CodeFor(cluster.settings().code, {.log = claim.log(), .kind = kind});
   std::vector<NodeId> missing;  // From the attempts so far.
   Narrowing narrowing(cluster, node->holders_short);
   const Instant give_up = Now() + kOpeningPatience;
   for (Duration pause = 0ms;; pause = std::min<Duration>(2 * pause + 2ms, 250ms)) {
-    const size_t extras = narrowing.Extras();
+    const size_t extras = narrowing.Extras(code);
     const std::vector<NodeId> nodes = PlaceWithout(cluster, missing, avoid, extras);
     if (!narrowing.Allows(nodes.size())) {
       // Those that were late may do by the next look.

@@ -20,12 +20,12 @@ Narrowing::Narrowing(Cluster& cluster, Shortage& shortage)
       is_large_(OutwaitsPowerCuts(cluster.settings().code, CountServing(cluster.view()))) {}
 
 // Extra holders get little time. Where someone is late every time, it does without them.
-size_t Narrowing::Extras() const {
+size_t Narrowing::Extras(Code of_extent) const {
   const bool may_be_dying = is_large_ && Now() < began_ + kLongestPowerCut;
   const size_t counted = std::ranges::count_if(late_, [&](const std::vector<NodeId>& nodes) {
     return !may_be_dying || std::ranges::all_of(nodes, [&](NodeId id) { return answered_.at(id); });
   });
-  return counted < kAttemptsWithExtras ? MostExtras(cluster_.settings().code) : 0;
+  return counted < kAttemptsWithExtras ? MostExtras(of_extent) : 0;
 }
 
 bool Narrowing::Allows(size_t holders) {

@@ -19,8 +19,8 @@ class Narrowing {
  public:
   Narrowing(Cluster& cluster, Shortage& shortage);
 
-  // How many extra holders the next attempt should have.
-  size_t Extras() const;
+  // How many extra holders the next attempt should have, for an extent of that code.
+  size_t Extras(Code of_extent) const;
   // Whether an attempt on so many holders may be made now. If not, ask again soon.
   bool Allows(size_t holders);
   // An attempt has failed for these.

@@ -22,6 +22,7 @@ CommitRule RuleOf(Code site, LogId log, size_t holders) {
 }
 
 TEST(CommitRule, QuorumsAreThoseThatArePromised) {
+  EXPECT_EQ(RuleOf({10, 4}, kStream, 18).quorum(), 14);
   for (const LogId log : {LogId{0}, kStream}) {
     EXPECT_EQ(RuleOf({10, 4}, log, 16).quorum(), 14);
     EXPECT_EQ(RuleOf({10, 4}, log, 14).quorum(), 14);
@@ -42,8 +43,8 @@ TEST(CommitRule, OnlyALogsCodedStripesNeedTrailers) {
 TEST(CommitRule, WhatTheWriterCommitsIsNeverRuledOutAfterMLostDisks) {
   for (const Code site :
        {Code{1, 2}, Code{2, 2}, Code{3, 2}, Code{4, 2}, Code{6, 3}, Code{10, 4}}) {
-    for (size_t extras = 0; extras <= MostExtras(site); ++extras) {
-      for (const LogId log : {LogId{0}, kStream}) {
+    for (const LogId log : {LogId{0}, kStream}) {
+      for (size_t extras = 0; extras <= MostExtras(ExtentOf(site, log, 0).code); ++extras) {
         const size_t holders = site.width() + extras;
         const CommitRule rule = RuleOf(site, log, holders);
         const size_t never_took = holders - rule.NeededAt(1);
@@ -60,7 +61,7 @@ TEST(CommitRule, WhatTheWriterCommitsIsNeverRuledOutAfterMLostDisks) {
 
 TEST(CommitRule, WithMHoldersOffALandingStripeDecodesOrIsRuledOut) {
   const Code site{10, 4};
-  for (const size_t holders : {14, 15, 16}) {
+  for (const size_t holders : {14, 15, 16, 17, 18}) {
     const Extent extent = ExtentOf(site, kStream, holders);
     const size_t lacking = holders - site.m - (extent.code.k - 1);
     EXPECT_TRUE(CommitRule(site, extent).IsRuledOutByLack(lacking, lacking));

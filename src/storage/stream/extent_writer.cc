@@ -159,7 +159,7 @@ bool ExtentWriter::Fit(size_t place) const {
 // Placement is too dear for every commit, and a node that keeps missing the opening of extents must
 // not cause many moves.
 bool ExtentWriter::CouldHaveMoreHolders() {
-  const size_t most = MostExtras(cluster_.settings().code);
+  const size_t most = MostExtras(extent().code);
   if (extent().extras() < most && Now() >= look_for_more_at_) {
     look_for_more_at_ = Now() + kLookForMoreInterval;
     could_have_more_ = AddExtras(cluster_, nodes(), 1).size() > extent().holders.size();

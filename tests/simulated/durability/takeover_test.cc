@@ -130,7 +130,7 @@ TEST_P(TornStripe, StallsNoRecoveryWithoutFourHolders) {
 
 // The nodes that run show just what they would after a tear that left nine blocks.
 TEST(Takeover, ACommittedStripeThatLooksTornIsKeptForTheHoldersThatAreOff) {
-  Scenario scenario(QuietSite(kWide, 18));
+  Scenario scenario(InOwnStripes(QuietSite(kWide, 18)));
   Site& site = scenario.primary();
   scenario.Write(3);
   sim::Machine& forgetful = scenario.Holders(site)[1]->machine;
@@ -225,7 +225,7 @@ TEST(Takeover, DoesNotWaitForFourFrozenHolders) {
 }
 
 TEST(Takeover, WaitsForAFifthHolderAndNamesIt) {
-  Scenario scenario(QuietSite(kWide, 20));
+  Scenario scenario(InOwnStripes(QuietSite(kWide, 20)));
   Site& site = scenario.primary();
   scenario.Write();
   const auto [holders, last] = scenario.WriteWithoutExtras(3);

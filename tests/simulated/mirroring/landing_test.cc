@@ -285,7 +285,8 @@ Plan QuietWidePair() {
   return plan;
 }
 
-// The first 16 blocks are a stripe's. In the log itself, the next 16 are its trailer's.
+// The first 18 blocks are a stream's stripe. In the log itself it is 16, and the next 16 are its
+// trailer's.
 class Blackout : public testing::TestWithParam<std::tuple<LogId, size_t>> {};
 INSTANTIATE_TEST_SUITE_P(Stream, Blackout,
                          testing::Combine(testing::Values(kFirstStream),
@@ -323,7 +324,8 @@ std::pair<Position, Node*> LeaveNineBlocks(Scenario& scenario, LogId log) {
     images[&node] = node.machine.drive().SyncedImage();
   }
   std::vector<Node*> holders;
-  PassBlocks(scenario, log, SIZE_MAX, holders);
+  // A stream has two more holders, which never get it.
+  PassBlocks(scenario, log, IsLandingStream(log) ? 16 : SIZE_MAX, holders);
   scenario.dr().etcd().down = true;
   const Position last = scenario.Write();
   scenario.AwaitWatermark(last);
