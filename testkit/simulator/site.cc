@@ -277,7 +277,9 @@ Task<> Site::ServeAs(Node& node) {
   };
   std::function<CpuPower()> measure_power;
   if (deployment_.plan().places_by_load) {
-    measure_power = [] { return CpuPower{.millicores = 1000, .speed = 1000}; };
+    measure_power = [&node] {
+      return CpuPower{.millicores = 1000, .speed = 1000, .stolen_percent = node.stolen_percent};
+    };
   }
   std::unique_ptr<Core> core = co_await Core::Start(
       {machine.network(), machine.disk(), machine.meta(), engines, cpu_time,

@@ -23,6 +23,7 @@ struct Node {
   FormatLevel ceiling = FormatLevel::kNewest;  // Of the program that it last started.
   uint64_t boots = 0;                          // Those that have ended its monotonic clock.
   bool is_synchronized = false;                // What its kernel says of NTP.
+  uint32_t stolen_percent = 0;                 // And of its hypervisor, if logs are placed by load.
 
   const std::string& name() const { return original ? original->name() : machine.name(); }
   NodeId id() const { return NodeIdOf(name()); }

@@ -1,0 +1,2 @@
+add_executable(streams_bench main.cc noisy_hosts.cc)
+target_link_libraries(streams_bench PRIVATE simulator)
