@@ -17,6 +17,7 @@ different nodes, and offers 4,000 writes a second to each log. All parts take ab
   noisy      Stops DR's nodes at random, each for about 3% of the time, as a busy host would.
   slow       Takes a quarter of the time from DR's first lander and three more nodes, in short
              turns, and a twentieth from the others.
+  hosts      Takes 2 to 40% of the time from each node of both sites, in turns of about 10 ms.
   losses     Kills or silences a DR lander, alone or with a log's DR owner, and both of a log's
              owners.
   link       Writes beside a link with little room, a round trip of 300 ms, and a cut.
@@ -269,6 +270,22 @@ def slow(stalls: Stalls) -> Rows:
         for one in stalls.pair.processes("dr", "node")})
 
 
+def hosts(stalls: Stalls) -> Rows:
+    def turns(dice: random.Random, share: float) -> Turns:
+        return lambda: (dice.expovariate(100), dice.expovariate(100) * (1 / share - 1))
+
+    by_process = {}
+    for site in ("primary", "dr"):
+        landers = [stream["owner"] for stream in stalls.pair.cluster(site).status()["streams"]]
+        # Landers keep to the calmest hosts.
+        nodes = sorted(stalls.pair.processes(site, "node"),
+                       key=lambda one: (one["name"] not in landers, one["name"]))
+        for rank, one in enumerate(nodes):
+            share = 0.02 * 20 ** (rank / (len(nodes) - 1))
+            by_process[one["pid"]] = turns(random.Random(one["name"]), share)
+    return on_bad_hosts(stalls, "noisy hosts", by_process)
+
+
 def losses(stalls: Stalls) -> Rows:
     def victims(what: str) -> list[str]:
         primary, dr = (stalls.pair.cluster(site).status() for site in ("primary", "dr"))
@@ -393,8 +410,8 @@ def confirming(stalls: Stalls) -> Rows:
 
 PARTS: dict[str, Callable[[Stalls], Rows]] = {
     "healthy": healthy, "roles": roles, "random": random_stalls, "owner": owner,
-    "failover": failover, "resume": resume, "noisy": noisy, "slow": slow, "losses": losses,
-    "link": link, "disaster": disaster, "confirming": confirming}
+    "failover": failover, "resume": resume, "noisy": noisy, "slow": slow, "hosts": hosts,
+    "losses": losses, "link": link, "disaster": disaster, "confirming": confirming}
 
 
 def main() -> None:

@@ -24,7 +24,7 @@ class Edit(NamedTuple):
 
 BUGS: dict[str, list[Edit]] = {
     "commit-early": [
-        Edit("storage/stream/holder_feeds.cc", "needed_) break;", "needed_ - 1) break;"),
+        Edit("storage/stream/holder_feeds.h", ">= stripe.needed;", ">= stripe.needed - 1;"),
     ],
     "quorum-is-k-plus-m": [
         Edit("storage/stream/holder_feeds.cc", "rule_.NeededAt(end_)", "rule_.NeededAt(0)"),
@@ -32,7 +32,7 @@ BUGS: dict[str, list[Edit]] = {
     ],
     "late-block-counts": [
         Edit("storage/stream/holder_feeds.cc",
-             "if (feed.synced == end_) NoteCaughtUp", "NoteCaughtUp"),
+             "feed.synced = offset + size;", "feed.synced = end_;"),
     ],
     "sealed-with-a-late-holder": [
         Edit("storage/stream/extent_writer.cc", "const BlockSet whole = Whole();",
@@ -145,7 +145,13 @@ BUGS: dict[str, list[Edit]] = {
              "else if (false)"),
     ],
     "tail-not-kept-in-etcd": [
-        Edit("log/takeover/search.cc", "end.last_payload = last.payload;", ""),
+        Edit("log/takeover/search.cc", "end.last_payload = last.front().payload;", ""),
+    ],
+    "overlapped-stripes-are-not-rewritten": [
+        Edit("log/takeover/last_segment.cc", "overlap = stripes[kept].overlap;", "overlap = 0;"),
+    ],
+    "any-block-proves-a-commit": [
+        Edit("core/erasure/stripe.cc", "count + OverlapOf(*block)", "count"),
     ],
     "no-ownership-proof": [
         Edit("log/commit/ownership_proof.cc", "Try(Round());", "Try(Round());\nco_return;"),

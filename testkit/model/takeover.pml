@@ -18,6 +18,9 @@
  * With READS_ONLY a recoverer may serve without writing the last stripe again. It shows that stripe only if K+M holders
  * have it, or one was told that it is committed. Later recoverers demand what it showed, and keep no stripe beyond what it found.
  *
+ * With DEPTH above 1 the writer sends a stripe while others are uncommitted, and each block tells how many: its overlap.
+ * They commit in order. The recoverer doubts the last stripe that it keeps, and those that it overlaps.
+ *
  * Each of these weakenings must fail:
  *   QUORUM_COMMIT      commit with one block missing
  *   QUORUM_READ        prove ownership with one holder missing
@@ -44,6 +47,9 @@
  *   TELL_EARLY         with READS_ONLY: tell the holders of a stripe before it is committed
  *   TELL_LATE          with READS_ONLY and K=1: acknowledge a stripe before telling the holders, as only a primary may
  *   DEMAND_WITHHELD    with READS_ONLY: later recoverers wait for a stripe that was withheld
+ *   ANY_BLOCK_PROVES   with overlaps: a block proves that the stripe before it is committed
+ *   REWRITE_ONE        with overlaps: write only the last stripe again
+ *   DOUBT_ONE          with overlaps and READS_ONLY: doubt only the last stripe
  *
  * Rot leaves no trace here. In the code, a holder with a damaged block is no witness against its stripe.
  *
@@ -67,6 +73,9 @@
 #ifndef APPENDS
 #define APPENDS 2
 #endif
+#ifndef DEPTH
+#define DEPTH 1
+#endif
 #ifndef LOSSES
 #define LOSSES M
 #endif
@@ -85,6 +94,31 @@
 
 #if defined(READS_ONLY) && defined(SPARE)
 #error "READS_ONLY has one extent"
+#endif
+
+#if defined(TRAILERS) && DEPTH > 1
+#error "stripes with trailers never overlap"
+#endif
+
+/* The first of the stripes that were under way when this one was sent. */
+#define FirstWith(e, stripe) ((stripe) - overlap[(e) * 4 + (stripe)])
+
+#ifdef ANY_BLOCK_PROVES
+#define PROOF_ENDS j
+#else
+#define PROOF_ENDS FirstWith(e, j)
+#endif
+
+#ifdef REWRITE_ONE
+#define FIRST_REWRITTEN kept[e]
+#else
+#define FIRST_REWRITTEN FirstWith(e, kept[e])
+#endif
+
+#ifdef DOUBT_ONE
+#define FIRST_DOUBTED kept[0]
+#else
+#define FIRST_DOUBTED FirstWith(0, kept[0])
 #endif
 
 #ifdef TELL_EARLY
@@ -205,16 +239,17 @@ byte losses[EXTENTS];
 /* The writer. */
 byte current;
 byte sent[EXTENTS], committed[EXTENTS];
+byte overlap[EXTENTS * 4];
 
 /* The newest recoverer. */
 mtype = { Idle, Reading, Decided, Rewritten, Recorded };
 mtype phase = Idle;
 byte epoch;
 byte kept[EXTENTS];
-byte copied[EXTENTS];  /* the stripe that it wrote again, or 0 */
+byte copied[EXTENTS];  /* the first stripe that it wrote again, or 0 */
 bool serving;
 byte served[EXTENTS];  /* the most that any recoverer has shown */
-byte in_sight;         /* blocks of the last stripe that it keeps */
+byte sure;             /* so far, the stripes that it keeps bear M more losses */
 byte at_most = APPENDS + 1;  /* where a recoverer for reads ended the extent */
 
 /* Scratch, zero between steps. */
@@ -230,7 +265,7 @@ inline Judge() {
     count = 0;
     for (i : HoldersOf(e)) { count = count + Is(i, HEARD_HAS + j) }
     decodes = (count >= BLOCKS_NEEDED && decodes == j - 1 && j <= at_most -> j : decodes);
-    followed = followed || (count > 0 && j > decodes + UNDER_WAY)
+    followed = followed || (count > 0 && PROOF_ENDS > decodes + UNDER_WAY)
   }
   count = 0;
   for (i : HoldersOf(e)) {
@@ -266,7 +301,8 @@ inline CheckExtent() {
   for (j : 1 .. APPENDS) {
     count = 0;
     for (i : HoldersOf(e)) { count = count + (Is(i, INTACT + j) && !Is(i, HUNG)) }
-    still_decodes = (j > Acked(e) && j > served[e]) || count >= K || j == copied[e];
+    still_decodes = (j > Acked(e) && j > served[e]) || count >= K ||
+      (copied[e] > 0 && j >= copied[e] && j <= kept[e]);
     assert(still_decodes)
   }
 #endif
@@ -407,10 +443,11 @@ active [EXTENTS * N] proctype Holder() {
 /* Never told of the takeover. A crash is any run in which it takes no further step. */
 active proctype Writer() {
   do
-  :: d_step { sent[current] == committed[current] && sent[current] < APPENDS -> sent[current]++;
+  :: d_step { sent[current] < committed[current] + DEPTH && sent[current] < APPENDS ->
+       overlap[current * 4 + sent[current] + 1] = sent[current] - committed[current]; sent[current]++;
        printf("writer sends stripe %d of extent %d\n", sent[current], current); Settle() }
   :: d_step { committed[current] < sent[current] ->
-       for (i : HoldersOf(current)) { count = count + (Get(i, TAKEN) == sent[current]) }
+       for (i : HoldersOf(current)) { count = count + (Get(i, TAKEN) > committed[current]) }
        if
        :: count >= ACKS_NEEDED -> committed[current]++
        :: else
@@ -431,8 +468,11 @@ inline Decide() {
   kept[0] = (kept[1] > 0 && Acked(0) < kept[0] -> Acked(0) : kept[0]);
 #endif
 #ifdef READS_ONLY
-  for (i : HoldersOf(0)) {
-    in_sight = in_sight + (phase == Decided && kept[0] > 0 && Is(i, HEARD_HAS + kept[0]))
+  sure = (phase == Decided && kept[0] > 0 -> FIRST_DOUBTED - 1 : 0);
+  for (j : sure + 1 .. kept[0]) {
+    count = 0;
+    for (i : HoldersOf(0)) { count = count + Is(i, HEARD_HAS + j) }
+    sure = (phase == Decided && sure == j - 1 && (count >= K + M || j <= TOLD) -> j : sure)
   }
 #endif
   if
@@ -442,11 +482,11 @@ inline Decide() {
   skip
 }
 
-/* Only the very last stripe can be short of full width. */
+/* Only the very last stripe, and those that it overlaps, can be short of full width. */
 inline Rewrite() {
   e = (kept[EXTENTS - 1] > 0 -> EXTENTS - 1 : 0);
 #ifndef NO_REWRITE
-  copied[e] = kept[e];
+  copied[e] = FIRST_REWRITTEN;
 #endif
   phase = Rewritten
 }
@@ -457,7 +497,7 @@ inline Rewrite() {
 inline Seal() {
 #if W + S > 0 && LOSSES <= M
   for (e : 0 .. EXTENTS - 1) {
-    j = kept[e] - (copied[e] > 0);
+    j = (copied[e] > 0 -> copied[e] - 1 : kept[e]);
     count = 0;
     for (i : HoldersOf(e)) { count = count + IsWhole(i, j) }
     for (i : HoldersOf(e)) {
@@ -481,7 +521,7 @@ bool shows_confirmed = true;
 active proctype Recoverer() {
   do
   :: d_step { epoch < RECOVERERS && phase != Recorded ->
-       epoch++; phase = Reading; in_sight = 0; ForgetAnswers();
+       epoch++; phase = Reading; sure = 0; ForgetAnswers();
        for (e : 0 .. EXTENTS - 1) { kept[e] = 0; copied[e] = 0 }
        printf("recoverer %d starts\n", epoch); Settle() }
   :: d_step { phase == Reading -> Decide(); Settle() }
@@ -490,7 +530,7 @@ active proctype Recoverer() {
 #ifdef READS_ONLY
   :: d_step { phase == Decided ->
        phase = Idle; serving = true; at_most = kept[0];
-       j = (TOLD >= kept[0] || in_sight >= K + M -> kept[0] : kept[0] - 1);
+       j = (TOLD >= kept[0] -> kept[0] : (TOLD > sure -> TOLD : sure));
 #if K == 1
        shows_confirmed = j >= committed[0];
        assert(shows_confirmed);

@@ -31,6 +31,7 @@ Faults::Faults(Deployment& deployment, Limits limits)
             {"death of an owner and its stream", &Faults::KillOwnerWithStream},
             {"stranded owner", &Faults::StrandOwnerWithStream},
             {"disturbed landing", &Faults::DisturbLanding},
+            {"overlapping stripes", &Faults::TearOverlappingStripes},
             {"ambush in a change of term", &Faults::AmbushChangeOfTerm},
             {"isolation", &Faults::Isolate},
             {"split site", &Faults::SplitSite},
@@ -193,6 +194,7 @@ sim::Fabric::Fate Faults::Intercept(const sim::Fabric::Message& message) {
   }
   fate.delay += PathDelay(message.from, message.to) + PathDelay(message.to, message.from);
   InterceptLanding(message, fate);
+  InterceptStripes(message, fate);
   if (ambush_ && ambush_->method == message.method &&
       (ambush_->sender.empty() || ambush_->sender == message.from.name) &&
       ambush_->countdown-- == 0) {

@@ -117,6 +117,8 @@ class Faults {
   void KillOwnerWithStream(Site& site, Node& node);
   void StrandOwnerWithStream(Site& site, Node& node);
   void DisturbLanding(Site& site, Node& node);
+  void TearOverlappingStripes(Site& site, Node& node);
+  void InterceptStripes(const sim::Fabric::Message& message, sim::Fabric::Fate& fate);
   void AmbushChangeOfTerm(Site& site, Node& node);
   void InterceptLanding(const sim::Fabric::Message& message, sim::Fabric::Fate& fate);
   Node& SomeOwner(Site& site, Node& otherwise);
@@ -147,6 +149,7 @@ class Faults {
   std::map<std::string, Path> slow_paths_;           // By node.
   std::map<std::string, std::string> stranded_;      // By owner: the one lander that it reaches.
   std::map<std::string, double> disturbed_landing_;  // By site: the share of messages.
+  std::map<std::string, Duration> late_stripes_;     // By site: the longest delay of a stream's.
   uint64_t undo_count_ = 0;
   std::map<uint64_t, std::function<void()>> undos_;
   Scope scope_;

@@ -4,6 +4,8 @@
 
 #include <ranges>
 
+#include "cluster/members/placement/landing_streams.h"
+#include "core/erasure/overlap.h"
 #include "storage/blocks/messages.h"
 #include "testkit/simulator/faults.h"
 
@@ -59,6 +61,26 @@ void Faults::StrandOwnerWithStream(Site& site, Node& node) {
 void Faults::DisturbLanding(Site& site, Node& /*node*/) {
   disturbed_landing_[site.name()] = rng_.OneOf({0.05, 0.3, 0.7});
   UndoLater([this, &site] { disturbed_landing_.erase(site.name()); });
+}
+
+// The streams' blocks are late and out of order, so that several stripes are under way.
+void Faults::TearOverlappingStripes(Site& site, Node& /*node*/) {
+  late_stripes_[site.name()] = rng_.OneOf<Duration>({20ms, 100ms, 400ms});
+  UndoLater([this, &site] { late_stripes_.erase(site.name()); });
+}
+
+// Sooner or later, a lander is struck in the middle of a stripe that overlaps others.
+void Faults::InterceptStripes(const sim::Fabric::Message& message, sim::Fabric::Fate& fate) {
+  const auto late = late_stripes_.find(message.to.site);
+  if (late == late_stripes_.end() || message.method != AppendBlocks::kMethod) return;
+  const auto append = Unpack<AppendBlocks>(message.request);
+  if (!IsLandingStream(append.copy.log) || append.copy.kind != StreamKind::kLog) return;
+  if (message.reply != nullptr || rng_.Chance(0.3)) fate.delay += rng_.Between(0s, late->second);
+  const std::optional<Block> block = ParseAnyBlock(append.bytes, {append.copy, append.offset});
+  if (message.reply == nullptr && block && OverlapOf(*block) > 0 && rng_.Chance(0.05)) {
+    late_stripes_.erase(late);
+    Spring(message.from, fate);
+  }
 }
 
 // The heir's term has the sink store, record and append in turn. It is struck in one of those.

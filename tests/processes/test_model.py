@@ -17,6 +17,7 @@ SHORT_CODE = "K=2 M=1 SHORT_CODE"
 MANY_LATE = f"{SHORT_CODE} S=2 APPENDS=1 RECOVERERS=1"
 WIDE = "K=1 M=1 W=1 S=1 RECOVERERS=1"
 READS_ONLY = "K=1 M=1 READS_ONLY"
+OVERLAPS = "K=2 M=1 DEPTH=2"
 
 
 def check(defines):
@@ -27,7 +28,8 @@ def check(defines):
 @pytest.mark.parametrize(
     "defines",
     [SMALL, "K=1 M=2", SPARE, ALL_WIPED, EXTRA, EXTRA_WIPED, TRAILERS, SHORT_CODE, WIDE,
-     MANY_LATE, READS_ONLY, f"{TRAILERS} READS_ONLY"],
+     MANY_LATE, READS_ONLY, f"{TRAILERS} READS_ONLY", OVERLAPS, f"{EXTRA} DEPTH=2",
+     f"{READS_ONLY} DEPTH=2"],
 )
 def test_takeover_rule_holds(defines):
     assert "no property fails" in check(defines)
@@ -64,6 +66,9 @@ def test_takeover_rule_holds(defines):
         (f"{READS_ONLY} TELL_EARLY", "still_decodes"),
         (f"{READS_ONLY} TELL_LATE", "shows_confirmed"),
         (f"{READS_ONLY} DEMAND_WITHHELD", "not_stuck"),
+        (f"{OVERLAPS} ANY_BLOCK_PROVES", "not_stuck"),
+        (f"{OVERLAPS} REWRITE_ONE", "still_decodes"),
+        (f"{READS_ONLY} DEPTH=2 DOUBT_ONE", "still_decodes"),
     ],
 )
 def test_weakened_rule_fails(defines, broken):

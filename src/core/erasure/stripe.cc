@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "core/base/checksum.h"
+#include "core/erasure/overlap.h"
 
 namespace harbor {
 namespace {
@@ -16,7 +17,8 @@ constexpr uint8_t kBlockVersion = 1;
 
 struct Header {
   uint32_t block_checksum;  // Of the block's place, the rest of the header, and the contents.
-  uint8_t version;
+  uint8_t version : 4;
+  uint8_t overlap : 4;  // A release that does not know it sees another version.
   uint8_t index;
   Code code;
   // XORed with the checksum seed, so that a search does not take users' bytes for headers.
@@ -81,8 +83,13 @@ size_t MostExtras(Code code) {
 
 std::vector<Bytes> EncodeStripe(Code code, const StripeId& stripe, BytesView payload,
                                 size_t extras) {
+  return EncodeOverlapping(code, stripe, payload, extras, 0);
+}
+
+std::vector<Bytes> EncodeOverlapping(Code code, const StripeId& stripe, BytesView payload,
+                                     size_t extras, size_t overlap) {
   HARBOR_CHECK(payload.size() <= kMaxMessageBytes && code.width() <= kMaxWidth);
-  HARBOR_CHECK(extras <= MostExtras(code));
+  HARBOR_CHECK(extras <= MostExtras(code) && overlap <= kMostOverlap);
   const size_t size = BlockSize(code, payload.size()) - kBlockHeaderBytes;
   std::vector<Bytes> blocks(code.width() + extras);
   std::array<char*, kMaxWidth> contents;
@@ -104,6 +111,7 @@ std::vector<Bytes> EncodeStripe(Code code, const StripeId& stripe, BytesView pay
 
   const uint32_t seed = ChecksumSeed(stripe);
   Header header{.version = kBlockVersion,
+                .overlap = static_cast<uint8_t>(overlap),
                 .code = code,
                 .masked_payload_size = static_cast<uint32_t>(payload.size()) ^ seed,
                 .stripe_checksum = Crc32c(payload, seed)};
@@ -136,7 +144,7 @@ std::optional<Block> ParseAnyBlock(BytesView bytes, const StripeId& stripe) {
   if (header.block_checksum != BlockChecksum(stored, ChecksumSeed(stripe))) return std::nullopt;
   if (header.version != kBlockVersion) {
     Fail(Fault::kRefused, "a block has format version {}; this build reads version {}",
-         header.version, kBlockVersion);
+         uint8_t{header.version}, kBlockVersion);
   }
   return Block{header.index, stored, header.code};
 }
@@ -146,10 +154,15 @@ std::optional<Block> ParseBlock(BytesView bytes, const StripeId& stripe, size_t 
   return ParseAnyBlock(bytes, stripe);
 }
 
+uint8_t OverlapOf(const Block& block) { return HeaderOf(block.stored).overlap; }
+
+// A block that overlaps others counts as if it came in the place of the first of those.
 bool HasBlockAfter(BytesView copy, const CopyId& extent, size_t index, uint64_t offset,
                    size_t count) {
+  size_t found = 0;
   for (uint64_t at = offset + 1; at + kBlockHeaderBytes <= copy.size(); ++at) {
-    if (ParseBlock(copy.substr(at), {extent, at}, index) && --count == 0) return true;
+    const std::optional<Block> block = ParseBlock(copy.substr(at), {extent, at}, index);
+    if (block && ++found >= count + OverlapOf(*block)) return true;
   }
   return false;
 }

@@ -1,5 +1,6 @@
 #include "log/commit/log_writer.h"
 
+#include "cluster/members/placement/landing_streams.h"
 #include "core/runtime/stages.h"
 #include "core/runtime/ticks.h"
 #include "storage/blocks/messages.h"
@@ -31,25 +32,23 @@ LogWriter::LogWriter(LogContext& context, Directory& directory, std::unique_ptr<
 
 Task<> LogWriter::Append(std::vector<Chunk> chunks) {
   const Instant began = Now();
-  const auto turn = co_await appending_.Lock();
-  // No heir could open a log that has such a stripe.
-  HARBOR_CHECK(!chunks.empty() && chunks.front().first == segment_.last + 1);
   LogStripe stripe{.chunks = std::move(chunks)};
-  while (true) {
-    while (directory_.rests() || (open_->failed() && !SpareReady())) {
-      spare_changed_.Notify();
-      co_await directory_.changed().WaitFor(kHolderCheckInterval);
-    }
-    if (WantsToMove() && SpareReady()) MoveToSpare();
-    stripe.predecessor = predecessor_;
+  std::optional<CopyId> sent_to;
+  if (MayOverlap()) {
     stripe.whole = open_->Whole().to_ullong();
-    using enum ExtentWriter::Telling;
-    is_committing_ = true;
-    const bool is_committed = co_await open_->Append(
-        PackStripe(context_.cluster.stripe_keys(), stripe), TellsOfEachCommit() ? kHolders : kNone);
-    is_committing_ = false;
-    if (is_committed) break;
+    open_->Overlap(PackStripe(context_.cluster.stripe_keys(), stripe));
+    sent_to = open_->extent().id;
   }
+  ++appends_;
+  const auto turn = co_await appending_.Lock();
+  const bool follows = stripe.chunks.at(0).first == segment_.last + 1;
+  if (!follows && context_.closed()) Fail(Fault::kFenced, "the stripe before this one was fenced");
+  // No heir could open a log that has such a stripe.
+  HARBOR_CHECK(follows);
+  // If one before it has failed, the next extent overrides both.
+  const bool is_committed = sent_to == open_->extent().id && co_await open_->Finish(Telling());
+  if (!is_committed) co_await CommitAlone(stripe);
+  --appends_;
   NoteStageSince("commit", began);
   predecessor_.reset();
   for (const Chunk& chunk : stripe.chunks) {
@@ -57,6 +56,30 @@ Task<> LogWriter::Append(std::vector<Chunk> chunks) {
   }
   context_.SetMark(segment_.last);
   committed_.Notify();
+}
+
+// The spare's first stripe must name a final length, so a move waits until all are committed.
+bool LogWriter::MayOverlap() const {
+  // An heir of an earlier release could not read its blocks.
+  return IsLandingStream(context_.claim.log()) &&
+         directory_.state().settings.level >= FormatLevel::kContinuity && open_->MayOverlap() &&
+         open_->under_way() == appends_ && !directory_.rests() && !(WantsToMove() && SpareReady());
+}
+
+Task<> LogWriter::CommitAlone(LogStripe& stripe) {
+  for (bool is_committed = false; !is_committed;) {
+    while (directory_.rests() || (open_->failed() && !SpareReady())) {
+      spare_changed_.Notify();
+      co_await directory_.changed().WaitFor(kHolderCheckInterval);
+    }
+    if (WantsToMove() && SpareReady()) MoveToSpare();
+    stripe.predecessor = predecessor_;
+    stripe.whole = open_->Whole().to_ullong();
+    is_committing_ = true;
+    is_committed =
+        co_await open_->Append(PackStripe(context_.cluster.stripe_keys(), stripe), Telling());
+    is_committing_ = false;
+  }
 }
 
 void LogWriter::StartAfter(Applied start) {
@@ -101,9 +124,11 @@ uint64_t LogWriter::LengthOf(const Extent& recorded) const {
 }
 
 // What a standby has confirmed must be readable from its last node. Other codes have trailers.
-bool LogWriter::TellsOfEachCommit() const {
+ExtentWriter::Telling LogWriter::Telling() const {
   const Settings& settings = context_.cluster.settings();
-  return settings.code.k == 1 && settings.TakesEntries() && !IsBranchLog(context_.claim.log());
+  const bool tells =
+      settings.code.k == 1 && settings.TakesEntries() && !IsBranchLog(context_.claim.log());
+  return tells ? ExtentWriter::Telling::kHolders : ExtentWriter::Telling::kNone;
 }
 
 bool LogWriter::WantsToMove() const {
@@ -118,7 +143,7 @@ bool LogWriter::WantsToMove() const {
 }
 
 void LogWriter::MoveToSpare() {
-  HARBOR_CHECK(!left_);
+  HARBOR_CHECK(!left_ && open_->under_way() == 0);
   const Extent& extent = open_->extent();
   left_ = {open_->Sealed(), segment_};
   predecessor_ = {segment_, extent.length, extent.payload_bytes, extent.stripes,
@@ -171,7 +196,7 @@ Task<> LogWriter::RecordNewSpare() {
 Task<> LogWriter::MoveWhenIdle() {
   while (true) {
     co_await SleepUntil(NextTick(kHolderCheckInterval));
-    if (!appending_.locked() && WantsToMove() && SpareReady()) MoveToSpare();
+    if (appends_ == 0 && WantsToMove() && SpareReady()) MoveToSpare();
   }
 }
 
@@ -184,7 +209,7 @@ Task<> LogWriter::TellOfLastCommits() {
       co_await committed_.Wait();
     }
     told = segment_.last;
-    if (TellsOfEachCommit()) continue;
+    if (Telling() == ExtentWriter::Telling::kHolders) continue;
     const Extent& extent = open_->extent();
     for (const Holder& holder : extent.holders) {
       // A call is sent at once.

@@ -19,8 +19,10 @@ class LogWriter {
 
   Applied end() const { return {segment_.last, segment_.last_time_ms}; }
 
-  // Waits for as long as there are too few nodes. Throws kFenced.
+  // Waits for as long as there are too few nodes. Throws kFenced. Calls end in their order.
   Task<> Append(std::vector<Chunk> chunks);
+  // Whether a further call would send its stripe at once, though earlier ones are under way.
+  bool MayOverlap() const;
   // Makes a log with no entries begin after this one, as the directory has just recorded.
   void StartAfter(Applied start);
   // Moves on from the open extent, if it has entries, and waits until the directory has it sealed.
@@ -34,7 +36,7 @@ class LogWriter {
   // Whether it has no extent to commit to.
   bool stuck() const { return directory_.rests() || (open_->failed() && !spare_); }
   // Whether a stripe is on its way to the holders.
-  bool is_committing() const { return is_committing_; }
+  bool is_committing() const { return is_committing_ || open_->under_way() > 0; }
   // Whether it writes to the spare, and the directory does not say so yet.
   bool is_moving() const { return left_.has_value(); }
   // How much is committed in the directory's open or spare extent.
@@ -46,7 +48,8 @@ class LogWriter {
   Task<> CatchUpExtras();
 
  private:
-  bool TellsOfEachCommit() const;
+  Task<> CommitAlone(LogStripe& stripe);
+  ExtentWriter::Telling Telling() const;
   bool WantsToMove() const;
   bool SpareReady() const { return spare_ && spare_->Sound(); }
   void MoveToSpare();
@@ -64,6 +67,7 @@ class LogWriter {
   std::unique_ptr<ExtentWriter> spare_;  // Set only while the directory has it as the spare.
   bool abandoned_ = false;
   bool is_committing_ = false;
+  size_t appends_ = 0;  // That have not ended.
   Mutex appending_;
   Signal spare_changed_;
   Signal committed_;

@@ -3,6 +3,7 @@
 #include "cluster/members/placement/giving_way.h"
 #include "cluster/members/placement/landing_streams.h"
 #include "cluster/members/placement/placement.h"
+#include "cluster/members/records/load_map.h"
 #include "core/base/checksum.h"
 #include "log/directory/narrowing.h"
 #include "storage/blocks/messages.h"
@@ -29,6 +30,22 @@ std::vector<NodeId> PlaceWithout(const Cluster& cluster, std::span<const NodeId>
   return nodes;
 }
 
+// The other nodes whose hosts lose more time than the median one's. See journal/calm-holders.md.
+std::vector<NodeId> NoisierThanMost(const Cluster& cluster) {
+  const LoadMap map = LoadMapOf(cluster.view());
+  std::vector<uint8_t> levels;
+  levels.reserve(map.nodes.size());
+  for (const auto& [id, cores] : map.nodes) {
+    levels.push_back(cores.noise);
+  }
+  std::ranges::sort(levels);
+  std::vector<NodeId> noisy;
+  for (const auto& [id, cores] : map.nodes) {
+    if (cores.noise > levels[levels.size() / 2] && id != cluster.self()) noisy.push_back(id);
+  }
+  return noisy;
+}
+
 }  // namespace
 
 uint64_t SeedForIds(const Cluster& cluster) {
@@ -43,13 +60,15 @@ uint64_t SeedForIds(const Cluster& cluster) {
 Task<std::unique_ptr<ExtentWriter>> LogContext::OpenExtent(
     StreamKind kind, std::vector<NodeId> avoid,
     std::function<StoredPayload(const Extent&)> first_stripe) {
+  const bool lands = kind == StreamKind::kLog && IsLandingStream(claim.log());
   // An extra whole copy is a third of a commit's messages. Extra parity is too cheap to wait for.
   // So is a landing stream's copy, since many nodes share its cost. See journal/noisy-hosts.md.
-  const bool hands_over =
-      kind == StreamKind::kLog && cluster.settings().code.k == 1 && !IsLandingStream(claim.log());
+  const bool hands_over = kind == StreamKind::kLog && cluster.settings().code.k == 1 && !lands;
   const FeedOptions feeding{
       Priority::kCommit, options.slow_holder,
-      hands_over ? std::min(options.hand_over_after, options.slow_holder / 2) : 0s};
+      hands_over ? std::min(options.hand_over_after, options.slow_holder / 2) : 0s,
+      lands ? ExtentWriter::kMostUnderWay : 1};
+  if (lands) std::ranges::copy(NoisierThanMost(cluster), std::back_inserter(avoid));
   // A landing stream's code has more parity, so more of its holders may be late. Every write of a
   // site waits for some stream. See journal/more-late-holders.md.
   const Code code =

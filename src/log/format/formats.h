@@ -22,7 +22,7 @@ struct LogStripe {
 
   std::vector<Chunk> chunks;
   std::optional<Predecessor> predecessor;
-  uint64_t whole = 0;  // The set of holders that had synced every stripe before this one.
+  uint64_t whole = 0;  // The set of holders that had synced every committed stripe before this one.
   HARBOR_FIELDS(chunks, predecessor, whole);
 };
 
@@ -33,7 +33,12 @@ struct Pointer {
     uint64_t last_offset = 0;
     std::optional<Bytes> last_payload;
     bool may_lose_last = false;  // That stripe may be torn, and is too large to keep here.
-    HARBOR_FIELDS(length, last_offset, last_payload, may_lose_last);
+    // In place of that payload, if the last stripe overlaps others: all of them, from that offset.
+    Added<std::vector<Stripe>> overlapping;
+
+    // Those that are kept here, in either form.
+    std::vector<Stripe> Stripes() const;
+    HARBOR_FIELDS(length, last_offset, last_payload, may_lose_last, overlapping);
   };
   // Where a takeover below full width, or an owner that stopped or rests, found the extents to
   // end. Later takeovers obey it. Nothing more is ever committed under this directory.

@@ -1,5 +1,7 @@
 #include "log/landing/lander.h"
 
+#include <numeric>
+
 #include "cluster/members/placement/placement.h"
 #include "core/runtime/ticks.h"
 #include "log/commit/record_limits.h"
@@ -31,6 +33,11 @@ constexpr size_t kLeftoverDivisor = 128;
 // Between commits of a peer's batches, which come as often as that peer commits. See
 // journal/shipping-before-replying.md.
 constexpr Duration kPaceForPeers = 5ms;
+// Before a commit overlaps the last. Less gains little for its messages, on the link too, since an
+// owner ships each commit. See journal/overlapping-stripes.md.
+constexpr Duration kOverlapAfter = 20ms;
+// A loop whose turn takes longer has no time to spare for more commits.
+constexpr Duration kBusyTurn = 2ms;
 constexpr Duration kRemindTick = 10ms;
 constexpr Duration kTrimInterval = 500ms;
 constexpr Duration kLagCountsFor = 1s;
@@ -95,10 +102,12 @@ Task<> Lander::Replay(FoundPieces& found) {
 }
 
 void Lander::ReplayLastRecords(const TakenOver& taken) {
+  const Position mark = UnpackMeta<Pointer>(context.claim.pointer()).committed;
   for (const Chunk& record : taken.last_records) {
+    const bool is_unsure = taken.unsure && record.last > mark;
     for (Piece& piece : PiecesOf(record)) {
       // One that was being moved is committed in an earlier record.
-      if (taken.unsure && !hold_.Has(piece)) unsure_.push_back(piece);
+      if (is_unsure && !hold_.Has(piece)) unsure_.push_back(piece);
       hold_.Add(std::move(piece), record.first);
     }
   }
@@ -178,7 +187,7 @@ Task<Appended> Lander::Append(AppendPieces request) {
 Future<> Lander::Enqueue(NewPiece batch) {
   if (const auto refusal = WhyNotTake(batch))
     return Failed<Done>(refusal->fault(), refusal->what());
-  if (batch.has_effects) last_change_ = writer->end().position + 2;
+  if (batch.has_effects) last_change_ = NextRecord() + 1;
   waiting_bytes_ += batch.piece.chunk.bytes.size() + sizeof(Waiting);
   waiting_.push_back({std::move(batch.piece), batch.term});
   arrived_.Notify();
@@ -187,7 +196,7 @@ Future<> Lander::Enqueue(NewPiece batch) {
 
 Task<> Lander::Quiesce() {
   if (!context.writable()) co_return;
-  quiesced_ = co_await committing_.Lock();
+  quiesced_ = co_await CommitAlone();
   while (writer->is_moving() || !directory->IsIdle()) {
     co_await directory->changed().Wait();
   }
@@ -203,14 +212,40 @@ Duration Lander::lag() const {
   return Now() - worst_lag_at_ < kLagCountsFor ? worst_lag_ : Duration{};
 }
 
+Task<Mutex::Guard> Lander::CommitAlone() {
+  Mutex::Guard turn = co_await beginning_.Lock();
+  while (!under_way_.empty()) {
+    co_await arrived_.Wait();
+  }
+  co_return turn;
+}
+
 Task<Position> Lander::Commit(const std::vector<Piece>& pieces) {
-  const Position record = writer->end().position + 1;
+  const Position record = NextRecord();
   std::vector<Chunk> chunks(1);
   chunks[0] = RecordOf(pieces, record);
-  HARBOR_CHECK(context.writable() && committing_.locked() && !pieces.empty());
+  HARBOR_CHECK(context.writable() && beginning_.locked() && !pieces.empty());
+  under_way_.push_back(chunks[0].bytes.size());
+  HARBOR_CHECK(std::reduce(under_way_.begin(), under_way_.end()) <= kMaxRecordBytes);
   co_await writer->Append(std::move(chunks));
   HARBOR_CHECK(writer->end().position == record);
+  under_way_.pop_front();
+  arrived_.Notify();
   co_return record;
+}
+
+// Where not all that waits would fit, the stream is short of bandwidth, and not of commits.
+bool Lander::MayOverlap() const {
+  RecordRoom room(std::reduce(under_way_.begin(), under_way_.end()));
+  const auto fits = [&room](const Waiting& next) { return room.TryToAdd(next.piece); };
+  return writer->MayOverlap() && std::ranges::all_of(waiting_, fits);
+}
+
+Instant Lander::NextCommitDue(Instant last_began) const {
+  if (under_way_.empty() && waiting_bytes_ >= kMaxRecordBytes) return Now();
+  Duration pace = waiting_.front().term != TermId{} ? kPaceForPeers : 0s;
+  if (!under_way_.empty()) pace = kOverlapAfter;
+  return std::max({from_owners_.AwaitsUntil(), from_peers_.AwaitsUntil(), last_began + pace});
 }
 
 Task<> Lander::CommitBatches() {
@@ -218,39 +253,54 @@ Task<> Lander::CommitBatches() {
     while (waiting_.empty()) {
       co_await arrived_.Wait();
     }
-    const Duration pace = waiting_.front().term != TermId{} ? kPaceForPeers : 0s;
-    if (const Instant due =
-            std::max({from_owners_.AwaitsUntil(), from_peers_.AwaitsUntil(), began + pace});
-        Now() < due && waiting_bytes_ < kMaxRecordBytes) {
+    if (const Instant due = NextCommitDue(began); Now() < due) {
       co_await arrived_.Wait(due);
       continue;
     }
+    const Instant asked = Now();
+    if (!under_way_.empty() && MayOverlap()) co_await NextTurn();
+    const bool is_busy = Now() > asked + kBusyTurn;
+    Mutex::Guard turn = co_await beginning_.Lock();
+    if (!under_way_.empty() && (is_busy || !MayOverlap())) {
+      turn.reset();
+      co_await arrived_.Wait();
+      continue;
+    }
     began = Now();
-    const auto turn = co_await committing_.Lock();
-    // One commit takes all that came during the last, or slow commits would cap the stream's rate.
-    std::vector<Piece> pieces;
-    RecordRoom room;
-    for (Waiting& next : waiting_) {
-      if (!room.TryToAdd(next.piece)) break;
-      pieces.push_back(std::move(next.piece));
-    }
-    const Position record = co_await Commit(pieces);
-    // Receipts are matched to pieces by their order, so nothing else may take from the line.
-    HARBOR_CHECK(waiting_.size() >= pieces.size());
-    for (Piece& piece : pieces) {
-      // A revocation that came meanwhile has not waited for this commit.
-      if (hold_.IsOpen(piece.log, piece.grant, waiting_.front().term)) {
-        waiting_.front().receipt.Set(Done{});
-      } else {
-        waiting_.front().receipt.Set(Error(Fault::kRefused, "the grant was closed"));
-      }
-      waiting_.pop_front();
-      waiting_bytes_ -= piece.chunk.bytes.size() + sizeof(Waiting);
-      hold_.Add(std::move(piece), record);
-    }
-    HARBOR_CHECK(waiting_.empty() == (waiting_bytes_ == 0));
-    held_more_.Notify();
+    tasks_.Spawn(CommitAndConfirm(TakeWaiting()));
   }
+}
+
+// One commit takes all that came since the last, or slow commits would cap the stream's rate.
+std::vector<Lander::Waiting> Lander::TakeWaiting() {
+  std::vector<Waiting> batches;
+  for (RecordRoom room; !waiting_.empty() && room.TryToAdd(waiting_.front().piece);) {
+    batches.push_back(std::move(waiting_.front()));
+    waiting_.pop_front();
+  }
+  return batches;
+}
+
+Task<> Lander::CommitAndConfirm(std::vector<Waiting> batches) {
+  std::vector<Piece> pieces;
+  pieces.reserve(batches.size());
+  for (Waiting& batch : batches) {
+    pieces.push_back(std::move(batch.piece));
+  }
+  const Position record = co_await Commit(pieces);
+  for (size_t i = 0; i < pieces.size(); ++i) {
+    Piece& piece = pieces[i];
+    // A revocation that came meanwhile has not waited for this commit.
+    if (hold_.IsOpen(piece.log, piece.grant, batches[i].term)) {
+      batches[i].receipt.Set(Done{});
+    } else {
+      batches[i].receipt.Set(Error(Fault::kRefused, "the grant was closed"));
+    }
+    waiting_bytes_ -= piece.chunk.bytes.size() + sizeof(Waiting);
+    hold_.Add(std::move(piece), record);
+  }
+  HARBOR_CHECK((waiting_.empty() && under_way_.empty()) == (waiting_bytes_ == 0));
+  held_more_.Notify();
 }
 
 Future<Collected> Lander::Answer(Collect request) { return Start(scope, AnswerNow(request)); }
@@ -324,8 +374,8 @@ Position Lander::LastRecordToMove() const {
 // New batches get their turn between any two records.
 Task<> Lander::MovePiecesThrough(Position record) {
   while (true) {
-    const auto turn = co_await committing_.Lock();
-    const std::vector<Piece> pieces = hold_.MoveSome(record, writer->end().position + 1);
+    const auto turn = co_await CommitAlone();
+    const std::vector<Piece> pieces = hold_.MoveSome(record, NextRecord());
     if (pieces.empty()) co_return;
     co_await Commit(pieces);
   }
@@ -336,12 +386,8 @@ Task<> Lander::KeepTrimmed() {
     co_await SleepUntil(NextTick(kTrimInterval));
     co_await BindLevel(context, *directory);
     if (const Position last = LastRecordToMove(); last != 0) co_await MovePiecesThrough(last);
-    Position through = 0;
-    {
-      // A record's pieces are held only after it is committed.
-      const auto turn = co_await committing_.Lock();
-      through = hold_.OldestRecord().value_or(writer->end().position + 1) - 1;
-    }
+    // A record's pieces are held from the very turn in which it becomes the writer's end.
+    const Position through = hold_.OldestRecord().value_or(writer->end().position + 1) - 1;
     catalog.ExpectTrimThrough(writer->end().position);
     if (state().segments.empty() || state().segments.front().last > through) continue;
     HARBOR_CHECK(through <= writer->end().position);

@@ -11,6 +11,8 @@ namespace harbor {
 //
 // Invariant, which testkit/model/stream_trim.pml checks: a record is trimmed only once each of its
 // pieces is stored by its log, or is in a later record that is committed.
+// All records that are under way have at most kMaxRecordBytes together, since an heir may have to
+// keep them in etcd.
 class Lander : public LogStore {
  public:
   static Task<std::unique_ptr<Lander>> Open(LogContext& context, Repairer& repairer,
@@ -52,6 +54,13 @@ class Lander : public LogStore {
   std::optional<Error> WhyNotTake(const NewPiece& batch);
   Future<> Enqueue(NewPiece batch);
   Task<> CommitBatches();
+  Instant NextCommitDue(Instant last_began) const;
+  bool MayOverlap() const;
+  std::vector<Waiting> TakeWaiting();
+  Task<> CommitAndConfirm(std::vector<Waiting> batches);
+  // No other commit is under way while the guard lives.
+  Task<Mutex::Guard> CommitAlone();
+  Position NextRecord() const { return writer->end().position + under_way_.size() + 1; }
   // Yields the record's position.
   Task<Position> Commit(const std::vector<Piece>& pieces);
   Task<Collected> AnswerNow(Collect request);
@@ -67,13 +76,14 @@ class Lander : public LogStore {
   std::deque<Waiting> waiting_;
   Rounds<LogId> from_peers_;
   Rounds<NodeId> from_owners_;
-  size_t waiting_bytes_ = 0;
+  size_t waiting_bytes_ = 0;      // Those under way too.
+  std::deque<size_t> under_way_;  // For each record, the most bytes that it has.
   Position last_change_ = 0;
   Duration worst_lag_{};
   Instant worst_lag_at_{};
-  Mutex committing_;
+  Mutex beginning_;  // Of a commit.
   Mutex::Guard quiesced_;
-  Signal arrived_;
+  Signal arrived_;  // Or a commit has ended.
   Signal held_more_;
   Scope tasks_;
 };

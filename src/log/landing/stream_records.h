@@ -19,10 +19,12 @@ inline size_t BytesInRecord(const Piece& piece) {
 // Keeps a record that is being filled within kMaxRecordBytes. Any one piece fits an empty record.
 class RecordRoom {
  public:
+  explicit RecordRoom(size_t used = 0) : used_(used) {}
+
   bool TryToAdd(const Piece& piece);
 
  private:
-  size_t used_ = 0;
+  size_t used_;
 };
 
 // Tiny pieces come plain, since they compress better and for less CPU together.

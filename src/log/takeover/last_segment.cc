@@ -25,6 +25,11 @@ std::vector<Chunk> CutTail(const StripeKeys& keys, DirectoryState& state,
     HARBOR_CHECK(kept > 1);
     tail = UnpackStripe<LogStripe>(keys, stripes[--kept]).chunks;
   }
+  for (size_t overlap = stripes[kept].overlap; overlap > 0; --overlap) {
+    HARBOR_CHECK(kept > 1);
+    const std::vector<Chunk> earlier = UnpackStripe<LogStripe>(keys, stripes[--kept]).chunks;
+    tail.insert(tail.begin(), earlier.begin(), earlier.end());
+  }
   SealAfter(keys, state, extent, stripes.first(kept));
   std::erase_if(tail, [last](const Chunk& chunk) { return chunk.first > last; });
   if (tail.back().last > last) tail.back() = PlainChunk(*Slice(RunOf(tail.back()), 0, last));

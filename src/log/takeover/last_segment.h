@@ -12,7 +12,7 @@ void SealAfter(const StripeKeys& keys, DirectoryState& state, Extent extent,
                std::span<const Stripe> stripes);
 
 // Ends the last segment before the stripe that holds `last`, and yields that stripe's entries up to
-// there, to be written again.
+// there, to be written again. The stripes that it overlaps go with it.
 std::vector<Chunk> CutTail(const StripeKeys& keys, DirectoryState& state,
                            std::span<const Stripe> stripes, Position last);
 

@@ -31,8 +31,9 @@ Task<> RecordEnd(LogContext& context, const Inheritance& found) {
     for (Pointer::End* end : {&pointer.ends->open, &pointer.ends->spare}) {
       // Only a stripe that may be torn is this large. Its entries are withheld, or else marked, and
       // then it is committed or they have landed. So the next takeover may judge it afresh.
-      end->may_lose_last = end->last_payload.has_value();
+      end->may_lose_last = end->last_payload || end->overlapping;
       end->last_payload.reset();
+      end->overlapping.reset();
     }
   }
   Bytes packed = PackMeta(pointer);

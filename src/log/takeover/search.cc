@@ -20,16 +20,23 @@ constexpr size_t kSmallPayloadBytes = 256 * kKiB;
 struct Recovered {
   Stripes stripes;
   bool last_is_unsure = false;
+  uint64_t safe_until = 0;
 };
 
 Pointer::End EndOf(const Recovered& recovered) {
   const Stripes& stripes = recovered.stripes;
   if (stripes.empty()) return {};
-  const Stripe& last = stripes.back();
-  Pointer::End end{.length = last.next_offset, .last_offset = last.offset};
-  if (stripes.size() > 1 &&
-      (recovered.last_is_unsure || last.payload.size() <= kSmallPayloadBytes)) {
-    end.last_payload = last.payload;
+  const std::span<const Stripe> last = LastUnderWay(stripes);
+  Pointer::End end{.length = last.back().next_offset, .last_offset = last.front().offset};
+  size_t bytes = 0;
+  for (const Stripe& stripe : last) {
+    bytes += stripe.payload.size();
+  }
+  if (stripes.size() == 1 || (!recovered.last_is_unsure && bytes > kSmallPayloadBytes)) return end;
+  if (last.size() == 1) {
+    end.last_payload = last.front().payload;
+  } else {
+    end.overlapping.emplace(last.begin(), last.end());
   }
   return end;
 }
@@ -99,7 +106,8 @@ class Search {
   }
 
   Task<Recovered> Recover(Extent extent, const Pointer::End* recorded, bool is_long = false) {
-    const bool last_in_etcd = recorded != nullptr && recorded->last_payload;
+    Stripes in_etcd = recorded != nullptr ? recorded->Stripes() : Stripes{};
+    const bool last_in_etcd = !in_etcd.empty();
     const bool reads_only = intent_ == Intent::kReadOnly;
     ExtentEnd end{.hear_all = reads_only, .is_long = is_long};
     if (recorded != nullptr && recorded->may_lose_last) {
@@ -109,18 +117,18 @@ class Search {
       extent.length = last_in_etcd ? recorded->last_offset : recorded->length;
       end.recorded = recorded->length;
     }
-    auto [stripes, is_vouched, last] =
+    auto [stripes, is_vouched, last, safe_until] =
         co_await RecoverExtent(context_.cluster, context_.claim.epoch(), std::move(extent), end,
                                std::bind_front(&Search::OnWait, this));
     searched_.vouched &= is_vouched;
     // An extent that is still waiting says so again.
     context_.standing.EndWait(Wait::kHolders);
     if (last_in_etcd && !stripes.empty() && stripes.back().next_offset == recorded->last_offset) {
-      stripes.push_back({recorded->last_offset, recorded->length, *recorded->last_payload});
+      std::ranges::move(in_etcd, std::back_inserter(stripes));
       if (stripes.back().IsTrailer()) last = LastStripe::kSafe;
     }
     if (reads_only && last == LastStripe::kUnused) stripes.pop_back();
-    co_return Recovered{std::move(stripes), reads_only && last == LastStripe::kUnsure};
+    co_return Recovered{std::move(stripes), reads_only && last == LastStripe::kUnsure, safe_until};
   }
 
   Task<> RecoverLog(std::optional<Pointer::Ends> recorded) {
@@ -158,9 +166,21 @@ class Search {
       ends.open = EndOf(last);
       SealAfter(context_.cluster.stripe_keys(), state, open, stripes);
     }
+    if (last.last_is_unsure && !stripes.empty()) MarkSafeOverlapped(last);
     const Position marked = std::max(found.pointer->committed, state.committed);
     found.last_is_unsure = last.last_is_unsure && marked < state.SealedEnd().position;
     if (stripes.size() > 1) found.last_stripes = std::move(stripes);
+  }
+
+  // An unsure stripe may overlap some that were confirmed, and those must not be withheld.
+  void MarkSafeOverlapped(const Recovered& last) {
+    Position& mark = searched_.found.pointer->committed;
+    const std::span<const Stripe> under_way = LastUnderWay(last.stripes);
+    for (const Stripe& stripe : under_way.first(under_way.size() - 1)) {
+      if (stripe.next_offset > last.safe_until) return;
+      const auto entries = UnpackStripe<LogStripe>(context_.cluster.stripe_keys(), stripe);
+      mark = std::max(mark, entries.chunks.back().last);
+    }
   }
 
   LogContext& context_;

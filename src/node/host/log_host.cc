@@ -328,6 +328,7 @@ Task<> LogHost::Serve(Held& held) {
   if (IsLandingStream(log)) {
     const auto found = std::make_shared<FoundPieces>(context);
     held.found = found;
+    changed_.Notify();
     held.lander = co_await Lander::Open(context, repairer_, *found);
   } else {
     if (const Settings own = view().settings.OfLog(log); own.TakesWrites()) {
@@ -533,6 +534,16 @@ Task<Appended> LogHost::Append(AppendPieces request) {
 }
 
 Task<Collected> LogHost::Answer(Collect request) {
+  // The asker may hear of this node's claim before the takeover has begun here.
+  const auto is_claiming = [&] {
+    if (view().OwnerOf(request.stream).node != self()) return false;
+    const auto one = held_.find(request.stream);
+    return one == held_.end() || (!one->second.lander && one->second.found.expired());
+  };
+  const Instant give_up = Now() + kClaimPause;
+  while (request.stores_all && is_claiming() && Now() < give_up) {
+    co_await changed_.Wait(give_up);
+  }
   const auto held = held_.find(request.stream);
   if (request.stores_all && held != held_.end() && !held->second.found.expired()) {
     const Future<Collected> early = held->second.found.lock()->Answer(request);

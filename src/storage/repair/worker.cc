@@ -20,8 +20,7 @@ std::vector<Bytes> EncodeAgain(const RebuildCopies& request, std::span<const Str
   const size_t extras = std::popcount(extent.left_out) + extent.extras();
   std::vector<Bytes> pieces(request.copies.size());
   for (const Stripe& stripe : stripes) {
-    const std::vector<Bytes> blocks =
-        EncodeStripe(extent.code, {extent.id, stripe.offset}, stripe.payload, extras);
+    const std::vector<Bytes> blocks = BlocksOf(extent, stripe, extras);
     for (size_t i = 0; i < pieces.size(); ++i) {
       pieces[i] += blocks.at(extent.BlockAt(request.copies[i].index));
     }

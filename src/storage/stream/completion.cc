@@ -10,16 +10,16 @@ namespace {
 
 constexpr CallOptions kFenceCall{Priority::kCommit, 2s};
 
-// Encoding is repeatable, so these are the very blocks that the writer sent. The last is among them
-// even if the copy is long enough, since it may be torn.
+// Encoding is repeatable, so these are the very blocks that the writer sent. The last ones are
+// among them even if the copy is long enough, since they may be torn.
 CompleteCopy BlocksAfter(uint64_t length, Epoch epoch, const TornExtent& torn, size_t place) {
   const Extent& extent = torn.extent;
   CompleteCopy request{epoch, extent.holders[place].copy};
+  const uint64_t intact = std::min(length, LastUnderWay(torn.stripes).front().offset);
   for (const Stripe& stripe : torn.stripes) {
-    if (stripe.next_offset <= length && &stripe != &torn.stripes.back()) continue;
+    if (stripe.next_offset <= intact) continue;
     if (request.bytes.empty()) request.offset = stripe.offset;
-    request.bytes += EncodeStripe(extent.code, {extent.id, stripe.offset}, stripe.payload,
-                                  extent.extras())[place];
+    request.bytes += BlocksOf(extent, stripe, extent.extras())[place];
   }
   return request;
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/erasure/overlap.h"
+
 namespace harbor {
 namespace {
 
@@ -66,7 +68,8 @@ RecoveredExtent ExtentJudge::TakeKept(bool gave_up) {
   HARBOR_CHECK(!end_.recorded || offset_ <= *end_.recorded);
   HARBOR_CHECK(offset_ == (kept_.empty() ? 0 : kept_.back().next_offset));
   const LastStripe last = JudgeLast();
-  return {std::move(kept_), IsAbsent(), last};
+  const uint64_t safe_until = SafeUntil();
+  return {std::move(kept_), IsAbsent(), last, safe_until};
 }
 
 RecoveryWait ExtentJudge::Wait() const {
@@ -110,22 +113,29 @@ std::vector<Block> ExtentJudge::BlocksAt(uint64_t offset) const {
   return blocks;
 }
 
-bool ExtentJudge::BearsMLosses(uint64_t offset) const {
-  const auto was_told = [offset](const std::optional<Answer>& answer) {
-    return answer && answer->committed > offset;
-  };
-  return std::ranges::any_of(answers_, was_told) || BlocksAt(offset).size() >= rule_.safe_blocks();
+// How far the stripes are known to be committed, or have blocks enough to bear m more losses.
+uint64_t ExtentJudge::SafeUntil() const {
+  uint64_t safe = offset_;
+  if (!kept_.empty() && offset_ == Cut()) safe = LastUnderWay(kept_).front().offset;
+  for (const std::optional<Answer>& answer : answers_) {
+    if (answer) safe = std::max(safe, answer->committed);
+  }
+  while (safe < Cut()) {
+    const std::vector<Block> blocks = BlocksAt(safe);
+    if (blocks.size() < rule_.safe_blocks()) break;
+    safe += blocks[0].stored.size();
+  }
+  return safe;
 }
 
 LastStripe ExtentJudge::JudgeLast() const {
-  if (end_.recorded && offset_ < *end_.recorded) {
-    return BearsMLosses(offset_) ? LastStripe::kSafe : LastStripe::kUnsure;
-  }
-  if (kept_.size() <= 1 || kept_.back().IsTrailer() || offset_ <= extent_.length ||
-      !BlocksAt(offset_).empty()) {
+  if (SafeUntil() >= Cut()) return LastStripe::kSafe;
+  if (offset_ < Cut()) return LastStripe::kUnsure;
+  if (kept_.size() <= 1 || kept_.back().IsTrailer() || offset_ <= extent_.length) {
     return LastStripe::kSafe;
   }
-  if (BearsMLosses(kept_.back().offset)) return LastStripe::kSafe;
+  const std::vector<Block> next = BlocksAt(offset_);
+  if (!next.empty() && OverlapOf(next[0]) == 0) return LastStripe::kSafe;
   const bool lacks_trailer =
       rule_.HasTrailerAt(kept_.back().offset) && (IsAbsent() || TooManyLack(1));
   return lacks_trailer ? LastStripe::kUnused : LastStripe::kUnsure;
@@ -134,10 +144,9 @@ LastStripe ExtentJudge::JudgeLast() const {
 bool ExtentJudge::KeepNextStripe() {
   const std::vector<Block> blocks = BlocksAt(offset_);
   if (blocks.size() < extent_.code.k) return false;
-  const uint64_t next = offset_ + blocks[0].stored.size();
-  HARBOR_CHECK(next > offset_);
-  kept_.push_back({offset_, next, DecodeStripe(extent_.code, {extent_.id, offset_}, blocks)});
-  offset_ = next;
+  kept_.push_back(StripeFrom(extent_.code, {extent_.id, offset_}, blocks));
+  HARBOR_CHECK(kept_.back().next_offset > offset_);
+  offset_ = kept_.back().next_offset;
   return true;
 }
 

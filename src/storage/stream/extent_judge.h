@@ -32,6 +32,7 @@ class ExtentJudge {
   //  m+s+1 lack it or are evicted, and s+1 know the extent but not it        drop
   //  Otherwise                                                               wait
   //
+  // A block that overlaps the stripe does not count as following it.
   // A damaged block is lacked, as is one in a lost sector, but its holder knew the stripe.
   // With trailers, it is enough that so many lack the stripe after it: then nothing relied on it.
   bool Decided();
@@ -53,7 +54,7 @@ class ExtentJudge {
   bool IsEvicted(size_t index) const;
   std::optional<Block> BlockAt(uint64_t offset, size_t index) const;
   std::vector<Block> BlocksAt(uint64_t offset) const;
-  bool BearsMLosses(uint64_t offset) const;
+  uint64_t SafeUntil() const;
   LastStripe JudgeLast() const;
   bool KeepNextStripe();
   bool IsFollowed() const;

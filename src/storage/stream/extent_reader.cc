@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/erasure/overlap.h"
 #include "storage/stream/holder_read.h"
 
 namespace harbor {
@@ -22,8 +23,7 @@ Result<Stripe> DecodeFromRuns(const Extent& extent, const std::vector<BlockRun>&
     std::vector<Block> blocks = all;
     if (attempt > 0) blocks.erase(blocks.begin() + static_cast<ptrdiff_t>(attempt - 1));
     try {
-      Bytes payload = DecodeStripe(extent.code, {extent.id, offset}, blocks);
-      return Stripe{offset, offset + blocks[0].stored.size(), std::move(payload)};
+      return StripeFrom(extent.code, {extent.id, offset}, blocks);
     } catch (const Error& error) {
       if (attempt == all.size()) return error;
     }
@@ -46,6 +46,21 @@ std::vector<Stripe> DecodeRuns(const Extent& extent, const std::vector<BlockRun>
 }
 
 }  // namespace
+
+Stripe StripeFrom(Code code, const StripeId& id, std::span<const Block> blocks) {
+  Bytes payload = DecodeStripe(code, id, blocks);
+  return {id.offset, id.offset + blocks[0].stored.size(), std::move(payload), OverlapOf(blocks[0])};
+}
+
+std::vector<Bytes> BlocksOf(const Extent& extent, const Stripe& stripe, size_t extras) {
+  return EncodeOverlapping(extent.code, {extent.id, stripe.offset}, stripe.payload, extras,
+                           stripe.overlap);
+}
+
+std::span<const Stripe> LastUnderWay(std::span<const Stripe> stripes) {
+  HARBOR_CHECK(!stripes.empty() && stripes.back().overlap < stripes.size());
+  return stripes.last(stripes.back().overlap + 1);
+}
 
 Task<BlockRun> ReadBlockRun(CopySource source, const Extent& extent, size_t index, uint64_t offset,
                             size_t window) {

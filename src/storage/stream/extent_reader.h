@@ -27,9 +27,18 @@ struct Stripe {
   uint64_t offset = 0;
   uint64_t next_offset = 0;
   Bytes payload;
+  uint8_t overlap = 0;  // See core/erasure/overlap.h.
 
   bool IsTrailer() const { return payload.empty(); }
+  HARBOR_FIELDS(offset, next_offset, payload, overlap);
 };
+
+// Throws as DecodeStripe does.
+Stripe StripeFrom(Code code, const StripeId& id, std::span<const Block> blocks);
+// The very blocks that its writer made.
+std::vector<Bytes> BlocksOf(const Extent& extent, const Stripe& stripe, size_t extras);
+// The last of these and those that it overlaps: all that may never have been committed.
+std::span<const Stripe> LastUnderWay(std::span<const Stripe> stripes);
 
 // Whole stripes of a log or directory extent from `offset`, which must start one: at least one,
 // about `payload_limit` bytes at most, and none past `extent.length`. Decodes around dead, slow and

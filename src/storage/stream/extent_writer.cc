@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/members/placement/placement.h"
+#include "core/erasure/overlap.h"
 #include "storage/blocks/messages.h"
 
 namespace harbor {
@@ -86,21 +87,45 @@ Task<std::vector<NodeId>> ExtentWriter::Open(StoredPayload payload) {
 
 Task<bool> ExtentWriter::Append(StoredPayload payload, Telling telling) {
   if (failed_) co_return false;
+  HARBOR_CHECK(under_way_.empty());
+  const size_t size = payload.bytes().size();
+  Begin(co_await BlockingIf(size > kLongStripeBytes, Encoding(std::move(payload).bytes(), 0)),
+        size);
+  co_return co_await Finish(telling);
+}
+
+bool ExtentWriter::MayOverlap() const {
+  const bool has_room = !under_way_.empty() && under_way_.size() < kMostUnderWay;
+  return has_room && extent().length > 0 && !extent().trailers;
+}
+
+void ExtentWriter::Overlap(StoredPayload payload) {
+  const size_t size = payload.bytes().size();
+  HARBOR_CHECK(MayOverlap() && !failed_ && size <= kLongStripeBytes);
+  Begin(Encoding(std::move(payload).bytes(), under_way_.size())(), size);
+}
+
+Task<bool> ExtentWriter::Finish(Telling telling) {
+  if (failed_) co_return false;
   Extent& extent = fresh_.extent;
-  const size_t payload_bytes = payload.bytes().size();
   const CommitRule rule(cluster_.settings().code, extent);
   const bool trailer = rule.HasTrailerAt(extent.length);
-  uint64_t end = 0;
+  auto [end, payload_bytes] = under_way_.at(0);
   try {
-    end = co_await Commit(extent.length, std::move(payload).bytes());
-    if (trailer) end = co_await Commit(end, {});
+    co_await feeds_.FinishOldest();
+    if (trailer) {
+      co_await feeds_.Append(Encoding({}, 0)());
+      end = feeds_.end();
+    }
     if (telling == Telling::kHolders) co_await TellHolders(end);
   } catch (const Error& error) {
     failed_ = true;
+    under_way_.clear();
     if (error.fault() == Fault::kFenced) throw;
     spdlog::info("log {} leaves an extent: {}", Raw(extent.id.log), error.what());
     co_return false;
   }
+  under_way_.pop_front();
   const size_t needed = rule.NeededAt(extent.length);
   extent.length = end;
   extent.payload_bytes += payload_bytes;
@@ -109,15 +134,15 @@ Task<bool> ExtentWriter::Append(StoredPayload payload, Telling telling) {
   co_return true;
 }
 
-Task<uint64_t> ExtentWriter::Commit(uint64_t offset, Bytes payload) {
-  const bool is_long = payload.size() > kLongStripeBytes;
-  std::vector<Bytes> blocks = co_await BlockingIf(
-      is_long,
-      [code = extent().code, extras = extent().extras(), stripe = StripeId{extent().id, offset},
-       payload = std::move(payload)] { return EncodeStripe(code, stripe, payload, extras); });
-  const uint64_t end = offset + blocks[0].size();
-  co_await feeds_.Append(std::move(blocks));
-  co_return end;
+std::function<std::vector<Bytes>()> ExtentWriter::Encoding(Bytes payload, size_t overlap) const {
+  return [code = extent().code, extras = extent().extras(),
+          stripe = StripeId{extent().id, feeds_.end()}, payload = std::move(payload),
+          overlap] { return EncodeOverlapping(code, stripe, payload, extras, overlap); };
+}
+
+void ExtentWriter::Begin(std::vector<Bytes> blocks, size_t payload_bytes) {
+  feeds_.Begin(std::move(blocks));
+  under_way_.push_back({feeds_.end(), payload_bytes});
 }
 
 Task<> ExtentWriter::TellHolders(uint64_t committed) {

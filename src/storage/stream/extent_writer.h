@@ -17,10 +17,14 @@ DraftExtent NewExtent(const Cluster& cluster, CopyIds& ids, StreamKind kind,
 Task<> AppendToHolders(Cluster& cluster, const Extent& extent, uint64_t offset,
                        std::vector<Bytes> blocks, Priority priority, Duration slow_holder);
 
-// Writes a log or directory extent. A stripe is committed once a quorum has synced it, and
-// only then is the next one sent. So any block of a stripe proves that the one before is committed.
+// Writes a log or directory extent. A stripe is committed once a quorum has synced it.
+//
+// Invariant, which testkit/model/takeover.pml checks: stripes commit in order, and any block proves
+// that all stripes before it are committed, but for as many as its overlap.
 class ExtentWriter {
  public:
+  static constexpr size_t kMostUnderWay = 4;
+
   // With kHolders, an append succeeds only once m+1 holders know that it is committed. So whichever
   // m nodes die, an heir that can only read need not withhold it.
   enum class Telling : uint8_t { kNone, kHolders };
@@ -50,14 +54,25 @@ class ExtentWriter {
   // Yields false, now and from then on, if the stripe or its trailer did not commit. The extent's
   // length then has neither. Throws kFenced.
   Task<bool> Append(StoredPayload payload, Telling telling = Telling::kNone);
+  // Sends a stripe while others are under way. Once those have ended, Finish yields as Append does.
+  void Overlap(StoredPayload payload);
+  Task<bool> Finish(Telling telling);
+  bool MayOverlap() const;
+  size_t under_way() const { return under_way_.size(); }
   bool failed() const { return failed_; }
   // Whether a new extent would be no better: no holder has failed or is down, restarted, leaving,
   // or needlessly full or slow, and it has the extra holders that it could have.
   bool Sound();
 
  private:
-  // Yields where the stripe ends.
-  Task<uint64_t> Commit(uint64_t offset, Bytes payload);
+  struct Sent {
+    uint64_t end = 0;
+    size_t payload_bytes = 0;
+  };
+
+  // Of the stripe that comes next.
+  std::function<std::vector<Bytes>()> Encoding(Bytes payload, size_t overlap) const;
+  void Begin(std::vector<Bytes> blocks, size_t payload_bytes);
   Task<> TellHolders(uint64_t committed);
   bool Runs(size_t place) const;
   bool Fit(size_t place) const;
@@ -66,6 +81,7 @@ class ExtentWriter {
   Cluster& cluster_;
   DraftExtent fresh_;
   HolderFeeds feeds_;
+  std::deque<Sent> under_way_;
   bool failed_ = false;
   bool doubted_ = false;
   bool could_have_more_ = false;

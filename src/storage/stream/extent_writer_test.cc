@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "core/runtime/promise.h"
 #include "testkit/fakes/store_rig.h"
 
 namespace harbor {
@@ -184,6 +185,29 @@ TEST(SlowHolder, ThatKeepsStallingIsLeftAsSoonEachTime) {
     EXPECT_LT(Now() - start, 400ms);
     rig.world.RunFor(5100ms);
   }
+}
+
+// Each holder gets the second stripe of two first, and refuses it.
+TEST(Overlaps, CommitInOrderThoughTheirCallsPassEachOther) {
+  StoreRig rig({1, 2}, 3);
+  ExtentWriter writer(
+      rig.cluster, NewExtent(rig.cluster, rig.ids, StreamKind::kLog, PlaceInGroup(rig.cluster, 1)),
+      {.most_calls = 2});
+  ASSERT_TRUE(rig.world.Run(writer.Open(StripeKeys().Wrap("zero"))).empty());
+  size_t calls = 0;
+  rig.world.fabric().intercept = [&calls](const sim::Fabric::Message& message) {
+    return sim::Fabric::Fate{.delay = message.reply == nullptr && ++calls <= 3 ? 10ms : 0ms};
+  };
+  Scope scope;
+  const Future<bool> first = Start(scope, writer.Append(StripeKeys().Wrap("one")));
+  writer.Overlap(StripeKeys().Wrap("two"));
+  EXPECT_TRUE(rig.world.Run(first.Get()));
+  EXPECT_EQ(writer.extent().stripes, 2);
+  EXPECT_TRUE(rig.world.Run(writer.Finish(ExtentWriter::Telling::kNone)));
+  EXPECT_EQ(calls, 9);
+  EXPECT_TRUE(writer.Sound());
+  EXPECT_EQ(rig.world.Run(rig.ReadAll(writer.extent())),
+            (std::vector<Bytes>{"zero", "one", "two"}));
 }
 
 }  // namespace

@@ -48,31 +48,43 @@ HolderFeeds::HolderFeeds(Cluster& cluster, const Extent& extent, FeedOptions opt
       options_(options),
       end_(extent.length) {
   for (const Holder& holder : extent.holders) {
-    feeds_.push_back({.holder = holder, .synced = extent.length});
+    feeds_.push_back({.holder = holder, .synced = extent.length, .sent = extent.length});
   }
 }
 
 Task<> HolderFeeds::Append(std::vector<Bytes> blocks) {
+  HARBOR_CHECK(under_way_.empty());
+  Begin(std::move(blocks));
+  co_await FinishOldest();
+}
+
+void HolderFeeds::Begin(std::vector<Bytes> blocks) {
   HARBOR_CHECK(blocks.size() == feeds_.size() && !blocks[0].empty());
-  needed_ = rule_.NeededAt(end_);
+  const size_t needed = rule_.NeededAt(end_);
   end_ += blocks[0].size();
-  caught_up_ = 0;
-  started_ = Now();
-  trailing_from_.reset();
+  last_started_ = Now();
+  under_way_.push_back({end_, needed, last_started_});
   for (size_t place = 0; place < feeds_.size(); ++place) {
     Queue(place, std::move(blocks[place]));
   }
+  if (options_.hand_over_after > 0s) {
+    SendToQuickest(needed);
+  } else {
+    SendToAll();
+  }
+}
 
-  Instant hand_over = started_;
+Task<> HolderFeeds::FinishOldest() {
+  const UnderWay& stripe = under_way_.at(0);
+  Instant hand_over = kNever;
   if (options_.hand_over_after > 0s) {
     const Duration twice_usual = std::min(2 * std::ranges::min(last_times_), ShortPatience());
-    hand_over += std::max(options_.hand_over_after, twice_usual);
-    SendToQuickest();
+    hand_over = stripe.started + std::max(options_.hand_over_after, twice_usual);
   }
   while (true) {
     if (fenced_) throw Error(*fenced_);
-    if (caught_up_ >= needed_) break;
-    if (feeds_.size() - dropped_.count() < needed_) Fail(Fault::kUnavailable, "{}", problem_);
+    if (HasQuorum(stripe)) break;
+    if (feeds_.size() - dropped_.count() < stripe.needed) Fail(Fault::kUnavailable, "{}", problem_);
     if (hand_over != kNever && (Now() >= hand_over || dropped_.any())) {
       hand_over = kNever;
       SendToAll();
@@ -80,18 +92,19 @@ Task<> HolderFeeds::Append(std::vector<Bytes> blocks) {
     }
     const Instant look = Now() + std::min(kViewCheckInterval, ShortPatience());
     const bool notified = co_await settled_.Wait(std::min(hand_over, look));
-    if (!notified && caught_up_ < needed_) DropUnhelpful();
+    if (!notified && !HasQuorum(stripe)) DropUnhelpful();
   }
-  last_times_ = {last_times_[1], Now() - started_};
+  last_times_ = {last_times_[1], Now() - stripe.started};
+  under_way_.pop_front();
 }
 
 Task<bool> HolderFeeds::AwaitAll() {
-  const Instant deadline = TrailingTime() + ShortPatience();
+  const Instant deadline = TrailingTime(last_started_) + ShortPatience();
   SendToAll();
-  while (caught_up_ + dropped_.count() < feeds_.size() && Now() < deadline) {
+  while ((Having(end_) | dropped_).count() < feeds_.size() && Now() < deadline) {
     co_await settled_.Wait(deadline);
   }
-  co_return caught_up_ == feeds_.size();
+  co_return Having(end_).count() == feeds_.size();
 }
 
 BlockSet HolderFeeds::Having(uint64_t length) const {
@@ -111,11 +124,11 @@ void HolderFeeds::Queue(size_t place, Bytes block) {
 }
 
 // Those that lack only this block go first, so a holder that was late last time stands by.
-void HolderFeeds::SendToQuickest() {
+void HolderFeeds::SendToQuickest(size_t needed) {
   size_t chosen = 0;
   for (size_t place = 0; place < feeds_.size(); ++place) {
     const Feed& feed = feeds_[place];
-    const bool quick = chosen < needed_ && !feed.sending && feed.queue.size() == 1;
+    const bool quick = chosen < needed && feed.calls == 0 && feed.queue.size() == 1;
     chosen += quick ? 1 : 0;
     if (quick || feed.queued_bytes * code_.k > kMostHeldBackBytes) Send(place);
   }
@@ -129,40 +142,60 @@ void HolderFeeds::SendToAll() {
 
 void HolderFeeds::Send(size_t place) {
   Feed& feed = feeds_[place];
-  if (feed.sending || feed.queue.empty()) return;
-  feed.sending = true;
+  if (feed.calls >= options_.most_calls || feed.queue.empty()) return;
+  ++feed.calls;
   scope_.Spawn(Drain(place));
 }
 
 Task<> HolderFeeds::Drain(size_t place) {
   Feed& feed = feeds_[place];
   while (!feed.queue.empty()) {
-    AppendBlocks append{feed.holder.copy, feed.holder.incarnation, feed.synced, options_.priority,
+    const uint64_t offset = feed.sent;
+    AppendBlocks append{feed.holder.copy, feed.holder.incarnation, offset, options_.priority,
                         TakePiece(feed)};
     const size_t size = append.bytes.size();
+    feed.sent += size;
     const bool large = options_.priority == Priority::kCommit && size * code_.k > kLongStripeBytes;
     Bytes request =
         co_await BlockingIf(large, [append = std::move(append)] { return Pack(append); });
-    const auto synced = co_await Try(Sync(place, std::move(request), size));
+    const auto synced = co_await Try(SyncInTurn(place, std::move(request), offset, size));
     if (dropped_[place]) break;
     if (synced.Is(Fault::kFenced)) {
       fenced_ = synced.error();
       settled_.Notify();
       co_return;
     }
+    // A holder syncs in order, so its answer to a later call covers this one.
+    if (feed.synced >= offset + size) continue;
     if (!synced.ok()) {
       Drop(place, synced.error().what());
       break;
     }
-    feed.synced += size;
-    if (feed.synced == end_) NoteCaughtUp();
+    feed.synced = offset + size;
+    NoteSynced();
   }
-  feed.sending = false;
+  --feed.calls;
+}
+
+// A call that has passed the one before it is refused for the gap, and is then made again.
+Task<> HolderFeeds::SyncInTurn(size_t place, Bytes request, uint64_t offset, size_t size) {
+  if (feeds_[place].synced < offset) {
+    auto synced = co_await Try(Sync(place, request, offset, size));
+    if (!synced.Is(Fault::kRefused)) {
+      *synced;
+      co_return;
+    }
+    while (feeds_[place].synced < offset) {
+      if (dropped_[place]) *synced;
+      co_await answered_.Wait();
+    }
+  }
+  co_await Sync(place, std::move(request), offset, size);
 }
 
 // A timeout counts against a holder only if another has been quick meanwhile. Where all are slow, a
 // new extent would only add syncs.
-Task<> HolderFeeds::Sync(size_t place, Bytes request, size_t size) {
+Task<> HolderFeeds::Sync(size_t place, Bytes request, uint64_t offset, size_t size) {
   const Holder& holder = feeds_[place].holder;
   const CallOptions call = AppendOptions(options_.priority, size);
   const Instant sent = Now();
@@ -171,12 +204,11 @@ Task<> HolderFeeds::Sync(size_t place, Bytes request, size_t size) {
   while (synced.Is(Fault::kTimeout) && last_quick_answer_ < sent && !dropped_[place] &&
          Now() < sent + kLongestAppend) {
     // One that leaves a gap is refused at once, which tells a slow disk from lost messages.
-    const uint64_t end = feeds_[place].synced + size;
-    AppendBlocks nothing{holder.copy, holder.incarnation, end + 1, options_.priority};
+    AppendBlocks nothing{holder.copy, holder.incarnation, end_ + 1, options_.priority};
     const auto probed = co_await Try(cluster_.Call(holder.node, nothing, kProbeCall));
     if (!probed.Is(Fault::kRefused)) break;
     // This succeeds once all before it is synced, and is refused if the append never arrived.
-    nothing.offset = end;
+    nothing.offset = offset + size;
     synced = co_await Try(cluster_.Call(holder.node, nothing, call));
   }
   *synced;
@@ -195,11 +227,15 @@ Bytes HolderFeeds::TakePiece(Feed& feed) {
   return piece;
 }
 
-void HolderFeeds::NoteCaughtUp() {
-  ++caught_up_;
-  // Slowness is judged against the other holders, so that an overload of all is no failure.
-  if (caught_up_ == needed_ / 2 + 1) trailing_from_ = TrailingTime();
-  if (caught_up_ >= needed_) settled_.Notify();
+void HolderFeeds::NoteSynced() {
+  for (UnderWay& stripe : under_way_) {
+    // Slowness is judged against the other holders, so that an overload of all is no failure.
+    if (!stripe.trailing_from && Having(stripe.end).count() > stripe.needed / 2) {
+      stripe.trailing_from = TrailingTime(stripe.started);
+    }
+  }
+  answered_.Notify();
+  if (under_way_.empty() || HasQuorum(under_way_.front())) settled_.Notify();
 }
 
 void HolderFeeds::Drop(size_t place, std::string_view why) {
@@ -211,6 +247,7 @@ void HolderFeeds::Drop(size_t place, std::string_view why) {
   const Holder& holder = feed.holder;
   if (cluster_.StillRuns(holder.node, holder.incarnation)) cluster_.NoteFailure(holder.node);
   problem_ = fmt::format("{}: {}", cluster_.NameOf(holder.node), why);
+  answered_.Notify();
   settled_.Notify();
 }
 
@@ -228,7 +265,8 @@ void HolderFeeds::DropUnhelpful() {
 }
 
 bool HolderFeeds::IsOutOfPatience() const {
-  if (!trailing_from_ || Now() < *trailing_from_ + ShortPatience()) return false;
+  const std::optional<Instant> trailing_from = under_way_.front().trailing_from;
+  if (!trailing_from || Now() < *trailing_from + ShortPatience()) return false;
   std::vector<NodeId> stragglers;
   for (size_t place = 0; place < feeds_.size(); ++place) {
     if (IsAwaited(place)) stragglers.push_back(feeds_[place].holder.node);
@@ -242,7 +280,7 @@ bool HolderFeeds::IsOutOfPatience() const {
     // nodes in full each time would triple the stall.
     patience = ShortPatience();
   }
-  return Now() >= *trailing_from_ + patience;
+  return Now() >= *trailing_from + patience;
 }
 
 }  // namespace harbor

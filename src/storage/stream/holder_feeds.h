@@ -20,10 +20,12 @@ struct FeedOptions {
   // With zero, every holder is sent each block at once. Otherwise only as many as are needed, and
   // the rest when those take this long and twice as long as usual, or when much has gathered.
   Duration hand_over_after = 0s;
+  // To one holder at a time. With more, a late holder is not made later by its queue.
+  size_t most_calls = 1;
 };
 
-// Appends to the copies of one extent. Each holder gets its blocks in order, one call at a time, so
-// its copy is always a prefix. One that is late catches up from a queue of its own.
+// Appends to the copies of one extent. Each holder takes its blocks only in order, so its copy is
+// always a prefix. One that is late catches up from a queue of its own.
 class HolderFeeds {
  public:
   // The copies must have `extent.length` bytes.
@@ -33,6 +35,11 @@ class HolderFeeds {
   // given. Throws kFenced, or else kUnavailable if too many fail or are slow, which ends the
   // extent.
   Task<> Append(std::vector<Bytes> blocks);
+  // The same in two steps, so that several stripes can be under way. One wait at a time.
+  void Begin(std::vector<Bytes> blocks);
+  Task<> FinishOldest();
+  // Where the next stripe starts.
+  uint64_t end() const { return end_; }
   // Gives the extra holders a moment to catch up. Yields whether all did.
   Task<bool> AwaitAll();
   // Sends the blocks that were held back.
@@ -47,24 +54,38 @@ class HolderFeeds {
   struct Feed {
     Holder holder;
     uint64_t synced = 0;
+    uint64_t sent = 0;
     std::deque<Bytes> queue;  // Not yet sent.
     size_t queued_bytes = 0;
-    bool sending = false;
+    size_t calls = 0;
+  };
+
+  struct UnderWay {
+    uint64_t end = 0;
+    size_t needed = 0;
+    Instant started;
+    std::optional<Instant> trailing_from;  // Set once most have it.
   };
 
   void Queue(size_t place, Bytes block);
-  void SendToQuickest();
+  void SendToQuickest(size_t needed);
   void Send(size_t place);
   Task<> Drain(size_t place);
-  Task<> Sync(size_t place, Bytes request, size_t size);
+  Task<> SyncInTurn(size_t place, Bytes request, uint64_t offset, size_t size);
+  Task<> Sync(size_t place, Bytes request, uint64_t offset, size_t size);
   Bytes TakePiece(Feed& feed);
-  void NoteCaughtUp();
+  void NoteSynced();
   void Drop(size_t place, std::string_view why);
   void DropUnhelpful();
-  bool IsAwaited(size_t place) const { return !dropped_[place] && feeds_[place].synced < end_; }
+  bool IsAwaited(size_t place) const {
+    return !dropped_[place] && feeds_[place].synced < under_way_.front().end;
+  }
+  bool HasQuorum(const UnderWay& stripe) const {
+    return Having(stripe.end).count() >= stripe.needed;
+  }
   bool IsOutOfPatience() const;
   // From when a holder counts as trailing those that have just answered.
-  Instant TrailingTime() const { return Now() + 3 * (Now() - started_); }
+  static Instant TrailingTime(Instant started) { return Now() + 3 * (Now() - started); }
   Duration ShortPatience() const { return options_.slow_holder / 10; }
 
   Cluster& cluster_;
@@ -79,14 +100,12 @@ class HolderFeeds {
   std::array<Duration, 2> last_times_{};  // Of appends. The shorter is taken as usual.
   Instant last_quick_answer_ = Instant::min();
 
-  // Of the latest append.
   uint64_t end_ = 0;
-  size_t needed_ = 0;
-  size_t caught_up_ = 0;
-  Instant started_;
-  std::optional<Instant> trailing_from_;  // Set once most have it.
+  Instant last_started_;
+  std::deque<UnderWay> under_way_;
 
   Signal settled_;
+  Signal answered_;  // By any holder.
   Scope scope_;
 };
 

@@ -27,7 +27,7 @@ struct ExtentEnd {
 };
 
 // What is known of the last stripe that decodes, or that lies between the length and a recorded
-// end.
+// end. It is safe only if the stripes that it overlaps are.
 enum class LastStripe : uint8_t {
   kSafe,    // It is committed, or has blocks enough to bear m more losses.
   kUnsure,  // It may be on only k holders, and may have been acknowledged.
@@ -35,12 +35,13 @@ enum class LastStripe : uint8_t {
 };
 
 struct RecoveredExtent {
-  // These include every committed one. The last may be stored at less than full width.
+  // These include every committed one. Those of LastUnderWay may be stored at less than full width.
   std::vector<Stripe> stripes;
   // Holders that have run ever since the extent opened vouch for the end. Otherwise it is right
   // only if at most m disks have lost data.
   bool vouched = false;
   LastStripe last = LastStripe::kSafe;
+  uint64_t safe_until = 0;  // If it is not safe, the stripes before this offset are all the same.
 };
 
 // Fences an extent whose writer is gone, and finds where it ends. Waits for as long as it cannot
