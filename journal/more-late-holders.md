@@ -1,7 +1,5 @@
 # Committing a landing stream on 14 of 18 holders
 
-**Built, and taken out again until it is fully tested.** It is the commit "Commit a landing stream on 14 of 18 holders". The last section says what it lacks.
-
 **Problem.** A stripe waits for the 14th of its 16 holders, so three slow hosts among them delay it. [At full size](where-the-time-goes.md) a tenth of the hosts lost over a quarter of their time, and a holder's sync there took eight times as long at p90.
 Every write waits for some stream on DR.
 
@@ -28,9 +26,18 @@ A read's proof needs 14 vouchers, and an heir fences more than n-14, so those st
 
 **A changed check.** The simulator's monitor counted a stripe as synced only if at most two holders lacked it. That commit takes the number from the stripe's code, and still demands k+m blocks.
 
-## Why it is out
+## Its own gain
 
-- Two directed tests fail with it, since the log opens where they expect it to wait: `Takeover.WaitsForAFifthHolderAndNamesIt` and `Takeover.ACommittedStripeThatLooksTornIsKeptForTheHoldersThatAreOff`.
-  They probably count on 16 holders, but that was not traced, and a wrong opening would lose data.
-- The mirroring tests, 190 others of durability and restores, and 40 random seeds passed. The rest did not run.
-- Its gain alone was not measured. On one machine it added nothing to [early copies](second-copies.md#results).
+On [simulated noisy hosts](overlapping-stripes.md), a landing on DR fell from 35 ms to 26, and its p99 from 89 to 60.
+
+## Two tests that failed with it
+
+It was taken out for a while, since the log opened where `Takeover.WaitsForAFifthHolderAndNamesIt` and `Takeover.ACommittedStripeThatLooksTornIsKeptForTheHoldersThatAreOff` expect it to wait.
+Both let blocks reach only the first 14 holders of the log's own extent, and then strike those. A trace of their blocks showed why that had worked.
+
+| Holders of a stream | Blocks of its stripe that passed | Where the write was committed |
+| --- | --- | --- |
+| 16 | 10 to 13 | In the log's own extent, after both streams had failed |
+| 18 | 14, in one of the two streams | In that stream, which the test does not strike |
+
+So the log was right to open. Both tests now ask for the log's own stripes, and assert what they did. `late_holders_test.cc` asks the same of a stream whose stripe four holders missed and four forgot: it is found with four more off, and awaited with five.

@@ -792,3 +792,4 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [`accept-loss --empty` emptied a log that DR held, without `--force`](empty-needs-no-force-beside-a-peer.md)
 - [A node of 0.4.1 waited for ever for arrears that were unknown](unknown-arrears-close-a-standby-of-0.4.1.md)
 - [etcd grew for as long as its members kept restarting](etcd-grows-while-its-members-restart.md)
+- [An heir waited for a lander that was still claiming its stream](heir-misses-a-lander-that-is-claiming.md)

@@ -30,7 +30,8 @@ std::vector<NodeId> PlaceWithout(const Cluster& cluster, std::span<const NodeId>
   return nodes;
 }
 
-// The other nodes whose hosts lose more time than the median one's. See journal/calm-holders.md.
+// The other nodes whose hosts lose more time than the median one's. See
+// journal/overlapping-stripes.md.
 std::vector<NodeId> NoisierThanMost(const Cluster& cluster) {
   const LoadMap map = LoadMapOf(cluster.view());
   std::vector<uint8_t> levels;
