@@ -116,6 +116,18 @@ The same table, at level 4, for six runs each. No run had any time above 100 ms.
 | Each of its calls takes 50 ms more | 410 to 461 | 30 to 33 |
 | It is paused for 2 s | 545 to 558 | 30 to 33 |
 
+Each column below switches parts off, in a build from just before the last fixes.
+
+| Worst exposure, ms | No head start | No door | No head start, and no grant from the probe |
+| --- | ---: | ---: | ---: |
+| Healthy | 37 to 51 | 39 to 55 | 39 to 54 |
+| Blocks take 50 ms more | 40 to 53 | 129 to 143 | 243 to 255 |
+| 200 ms more | 44 to 57 | 125 to 139 | 872 to 1,618 |
+| Calls take 50 ms more | 158 to 199 | 149 to 200 | 361 to 404 |
+| Paused | 545 to 553 | 540 to 551 | 543 to 558 |
+
+So lines alone gain little. The probe's grant ends the cost of slow commits, and the head start that of a slow or silent node. Without a door there is no head start, since that ends at the first batch which cannot land.
+
 On real processes, a log's owner on the primary was stopped, and 250 ms later its owner on DR. That was `bench/stall_lag.py`'s pair at half its rate, in memory, on 12 cores of a crowded machine, in turns, twice four times.
 
 | | 54623583 | With lines |
@@ -136,4 +148,5 @@ On real processes, a log's owner on the primary was stopped, and 250 ms later it
 
 - **The heir's watermark still waits for DR's owner,** so with both owners silent the *owner* figure is as before. A relay goes on answering for up to 5 s, since the grant is the same.
 - **DR trusts the line.** If running holders vouch wrongly, DR can mix two forks, where it used to refuse the second. The heir's next probe then reports a fork. A term's id on every piece would stop the mixing, and was left out.
+- The head start does not try again. If the heir has neither a door nor a connection to the landers, or is refused once, it waits for the probe as before.
 - A predecessor that lagged by more than 150 ms leaves a gap, and its heir's head start then gains nothing.
