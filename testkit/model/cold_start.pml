@@ -2,7 +2,8 @@
  *
  * A primary makes and ends pacts, and an heir is promoted under a grant, as in witness.pml. At any time the whole primary
  * may be put back to a snapshot, which takes the numbers of its pacts back too. The witness may restart, and a promotion may
- * be suspended between its grant and its closing. Leases are not timed here: those from before the closing end with it.
+ * be suspended between its grant and its closing. The heir gives grants back.
+ * Leases are not timed here: those from before the closing end with it.
  *
  *   one_writer   the primary serves no more once the heir is crowned
  *
@@ -14,6 +15,8 @@
  *   IGNORES_GRANT    the witness vouches though it has granted a pact
  *   HEIR_ALONE       the heir's word clears the primary
  *   NO_CALL_OFF      the heir's word stops no promotion that has its grant
+ *   RETURN_UNSIGNED  the heir gives a grant back, and stops no promotion that has it
+ *   RETURN_LATE      the witness takes a grant back although it has been claimed again
  *   END_IN_DOUBT     a primary that is not cleared ends its pact
  */
 
@@ -29,6 +32,7 @@ byte seen_run, run_to_tell;
 byte witness_run = 1, armed, ended, granted;            /* The witness. */
 bool knows_reign;
 byte heir_ended, held_grant;                    /* The heir, and the grant that a command holds. */
+bool is_return_sent;                            /* With the count of claims that the witness still has. */
 bool is_crowned, one_writer;
 
 #define MayRenew (pact_run == witness_run && granted < pact)
@@ -44,7 +48,7 @@ end:
        is_cleared = false
 #endif
      }
-  :: d_step { witness_run < RUNS -> witness_run++; armed = 0; ended = 0; granted = 0; knows_reign = false }
+  :: d_step { witness_run < RUNS -> witness_run++; armed = 0; ended = 0; granted = 0; knows_reign = false; is_return_sent = false }
   :: d_step { seen_run = witness_run }
 
   /* Pacts. */
@@ -98,7 +102,19 @@ end:
      }
 
   /* `promote`. */
-  :: d_step { armed > ended -> granted = Max(granted, armed); held_grant = armed }
+  :: d_step {
+       armed > ended -> granted = Max(granted, armed); held_grant = armed;
+#ifndef RETURN_LATE
+       is_return_sent = false
+#endif
+     }
+  :: d_step {
+       granted != 0 && !is_crowned -> is_return_sent = true;
+#ifndef RETURN_UNSIGNED
+       held_grant = 0
+#endif
+     }
+  :: d_step { is_return_sent -> granted = 0 }
   :: d_step { held_grant > heir_ended && !is_crowned -> is_crowned = true; has_lease = false }
 
   :: atomic { has_lease || (pact == 0 && is_cleared) -> one_writer = !is_crowned; assert(one_writer) }

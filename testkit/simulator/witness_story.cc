@@ -32,8 +32,8 @@ Plan DrawPlanForWitness(sim::Rng& rng) {
 }
 
 void TellStoryBesideWitness(Deployment& deployment) {
-  WitnessHost witness(deployment);
   Story story(deployment);
+  Witnessed witness(deployment);
   Site& primary = deployment.sites().front();
   AwaitMirrored(deployment, primary);
   Console console(primary);
@@ -42,6 +42,7 @@ void TellStoryBesideWitness(Deployment& deployment) {
   AwaitSuccess(deployment, "witness add", [&] { return Finish(SetWitness(console, change)); });
   deployment.Await("a pact", [&] { return primary.view().settings.pact.has_value(); });
   story.Tell();
+  spdlog::info("fenced promotions: {}", witness.fenced_promotions());
 }
 
 void TellFailoverStory(Deployment& deployment) {

@@ -35,11 +35,12 @@ FenceStatus VerdictOf(Site& site) {
 
 }  // namespace
 
-Witnessed::Witnessed(Deployment& deployment, Crowd& crowd)
+Witnessed::Witnessed(Deployment& deployment, Crowd* crowd)
     : WitnessHost(deployment), deployment_(deployment), crowd_(crowd) {
   for (Site& site : deployment.sites()) {
-    HARBOR_CHECK(!site.etcd().on_commit);
+    earlier_watchers_[site.name()] = site.etcd().on_commit;
     site.etcd().on_commit = [this, &site](const MetaStore::Transaction& transaction) {
+      if (const auto& earlier = earlier_watchers_.at(site.name())) earlier(transaction);
       const auto is_settings = [](const auto& put) { return put.first == SettingsKey(); };
       if (std::ranges::any_of(transaction.put, is_settings)) SawCommit(site);
     };
@@ -49,7 +50,7 @@ Witnessed::Witnessed(Deployment& deployment, Crowd& crowd)
 
 Witnessed::~Witnessed() {
   for (Site& site : deployment_.sites()) {
-    site.etcd().on_commit = nullptr;
+    site.etcd().on_commit = earlier_watchers_.at(site.name());
   }
 }
 
@@ -71,11 +72,11 @@ Crowd::Verb Witnessed::SetFailover(Site& primary, FailoverPolicy::Mode mode, Dur
 Task<> Witnessed::Record(harbor::Site& primary, FailoverPolicy::Mode mode, Duration max_loss) {
   const std::optional<Duration> allowed =
       mode == FailoverPolicy::Mode::kAutomatic ? std::optional(max_loss) : std::nullopt;
-  if (allowed) crowd_.AllowPromotions();
+  if (allowed) crowd_->AllowPromotions();
   allowed_loss_ = std::max(allowed_loss_, allowed);
   co_await SetWitness(primary, {kName, machine().address(), "", mode, max_loss});
   // A primary that has been replaced unheard no longer sets the policy.
-  const Site* leader = crowd_.Leader();
+  const Site* leader = crowd_->Leader();
   if (leader != nullptr && leader->name() == primary.name()) allowed_loss_ = allowed;
 }
 
@@ -106,9 +107,9 @@ void Witnessed::SawCommit(Site& site) {
   const bool is_failover =
       is_promoted && promoting != nullptr && promoting->by == roles::Promoting::By::kFailover;
   if (is_failover) JudgeFailover(site, before.followed);
-  if (is_failover || (is_promoted && before.witness && !crowd_.HasTriedUnfenced(site))) {
-    fenced_.insert(before.followed.Rank());
-  }
+  const bool must_fence = crowd_ != nullptr ? before.witness && !crowd_->HasTriedUnfenced(site)
+                                            : promoting != nullptr && promoting->by;
+  if (is_failover || (is_promoted && must_fence)) fenced_.insert(before.followed.Rank());
 }
 
 void Witnessed::JudgeFailover(Site& site, const Reign& ended) {

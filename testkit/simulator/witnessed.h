@@ -12,7 +12,10 @@ namespace harbor::simulate {
 class Witnessed : public WitnessHost {
  public:
   // The witness runs, but is not recorded.
-  Witnessed(Deployment& deployment, Crowd& crowd);
+  Witnessed(Deployment& deployment, Crowd& crowd) : Witnessed(deployment, &crowd) {}
+  // Beside an Operator, which must outlive it. That always allows a promotion to be unfenced, so
+  // those count that say they had a grant.
+  explicit Witnessed(Deployment& deployment) : Witnessed(deployment, nullptr) {}
   ~Witnessed();
 
   Crowd::Verb Set(Site& primary, const std::string& heir);
@@ -37,6 +40,8 @@ class Witnessed : public WitnessHost {
  private:
   using ReignRank = decltype(Reign{}.Rank());
 
+  Witnessed(Deployment& deployment, Crowd* crowd);
+
   Task<> Record(harbor::Site& primary, FailoverPolicy::Mode mode, Duration max_loss);
   void SawCommit(Site& site);
   void JudgeFailover(Site& site, const Reign& ended);
@@ -44,7 +49,8 @@ class Witnessed : public WitnessHost {
   Task<> Probe(Site& site, Node& node, LogId log, bool writes);
 
   Deployment& deployment_;
-  Crowd& crowd_;
+  Crowd* const crowd_;
+  std::map<std::string, std::function<void(const MetaStore::Transaction&)>> earlier_watchers_;
   std::map<std::string, Settings> settings_;  // Of each site, as its etcd last had them.
   std::set<ReignRank> fenced_;                // The reigns that fenced promotions have ended.
   std::map<std::string, Tally> tallies_;

@@ -12,7 +12,7 @@ BROKEN_BY = {
     ("arrears", "shows_all_told"): "TOLD_EXCUSED",
     ("arrears", "others_need_none"): "ALL_POSSIBLE",
     ("cold_start", "one_writer"): "NO_CHECK KEEPS_STRAY ANY_WITNESS TELL_UNDER_PACT IGNORES_GRANT "
-                                  "HEIR_ALONE NO_CALL_OFF END_IN_DOUBT",
+                                  "HEIR_ALONE NO_CALL_OFF END_IN_DOUBT RETURN_UNSIGNED RETURN_LATE",
     ("loss_gate", "no_false_loss"): "NO_GATE ALL_HIDDEN",
     ("lost_stream", "never_reopens"): "VOID_IN_MEMORY",
     ("lost_stream", "all_closed"): "NO_VOID",

@@ -11,6 +11,9 @@ from test_model import check
     ("PACTS=1 TWO", "no property"),
     ("RESTARTS=0 LEASE=1 AUTO", "no property"),
     ("RESTARTS=0 LEASE=1 BREAKS", "no property"),
+    ("RESTARTS=0 LEASE=1 RETURNS", "no property"),
+    ("PACTS=1 LEASE=1 TWO RETURNS", "no property"),
+    ("PACTS=1 RESTARTS=0 LEASE=1 PUT_BACK RETURNS", "no property"),
     ("PACTS=1 FROM_RECEIPT", "one_writer"),
     ("PACTS=1 RELAY_WHOLE", "one_writer"),
     ("PACTS=1 ANY_RUN", "one_writer"),
@@ -28,9 +31,16 @@ from test_model import check
     ("PACTS=1 AUTO POLICY_IN_PACT", "obeys_policy"),
     ("PACTS=1 AUTO OLD_POLICY", "obeys_policy"),
     ("PACTS=1 BREAKS BREAK_UNSAID", "one_writer"),
+    ("PACTS=1 LEASE=1 RETURNS RETURN_UNSIGNED", "one_writer"),
+    ("PACTS=1 LEASE=1 RETURNS RETURN_CROWNED", "one_writer"),
+    ("PACTS=1 LEASE=1 RETURNS RETURN_LATE", "one_writer"),
+    ("PACTS=1 LEASE=1 PUT_BACK NO_ARREARS", "has_confirmed"),
+    ("PACTS=1 LEASE=1 PUT_BACK ONLY_SHOWN", "has_confirmed"),
+    ("PACTS=1 LEASE=1 PUT_BACK CLOSED_FORGETS", "has_confirmed"),
     ("PACTS=1 FROZEN_CLOCK", "one_writer"),
     ("LEASE=1 SEE_CROWN", "never_crowned"),
     ("PACTS=1 SEE_ALONE", "never_alone"),
+    ("PACTS=1 RESTARTS=0 LEASE=1 RETURNS SEE_RETURN", "never_returned"),
 ])
 def test_the_rules_hold_and_each_is_needed(defines, broken):
     assert f"{broken} fails" in check(f"--model=witness {defines}")

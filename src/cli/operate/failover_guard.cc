@@ -2,6 +2,16 @@
 
 namespace harbor {
 
+void RequireNoArrears(std::span<const LogDescription> logs) {
+  for (size_t id = 0; id < logs.size(); ++id) {
+    if (!logs[id].has_arrears) continue;
+    Fail(Fault::kRefused,
+         "log {} of {} has not caught up with the primary since its nodes restarted, so it cannot "
+         "tell whether it still has all that it confirmed",
+         id, logs[id].settings.name);
+  }
+}
+
 void RequireWithinPolicy(const FailoverPolicy& policy, std::span<const LogDescription> logs,
                          Duration until_fenced) {
   for (size_t id = 0; id < logs.size(); ++id) {

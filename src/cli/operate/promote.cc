@@ -344,6 +344,7 @@ Task<Promotion> Promote(RoleChange& change, PromoteOptions options) {
   co_await CheckLogs(change, logs, consistent);
   Promotion plan = co_await Plan(change, logs, consistent);
   if (consistent && !IsGoingBack(change)) co_await RehearseCut(site, plan);
+  if (options.unattended) RequireNoArrears(logs.open);
   if (policy) {
     RequireWithinPolicy(*policy, logs.open, kLeaseLength + (is_forecast ? kTimeToClose : 0s));
   }
@@ -376,6 +377,7 @@ Task<Promotion> Promote(RoleChange& change, PromoteOptions options) {
   const std::vector<LogId> planned = logs.ids;
   plan = co_await Plan(change, logs, consistent);
   plan.fence = outlook;
+  if (options.unattended) RequireNoArrears(logs.open);
   if (policy) RequireWithinPolicy(*policy, logs.open, fence.lease());
   if (options.unattended) co_await guard.RefuseIfBackBy(fence.leases_end_at(), logs.Askers());
   co_await fence.OutwaitLeases();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "log/format/owed.h"
 #include "log/format/past_edits.h"
 #include "log/format/unnamed_losses.h"
 
@@ -162,7 +163,7 @@ std::vector<Holder> DirectoryState::Apply(const Edit& edit) {
   if (edit.leads) leads = *edit.leads;
   if (edit.suspects) suspects = *edit.suspects;
   if (edit.damaged) damaged = edit.damaged;
-  if (edit.ends_arrears || !settings.TakesEntries()) owed.reset();
+  if (edit.ends_arrears || !MayHaveArrears(settings)) owed.reset();
   if (edit.peer_evidence || edit.settings) ApplyPeerEvidence(*this, edit);
   // Probes may overtake each other.
   if (edit.catch_up && (!catch_up || !catch_up->since.IsAfter(edit.catch_up->since))) {

@@ -14,6 +14,11 @@ inline Position OwedBy(const DirectoryState& state) {
   return state.owed == Position{0} ? kOwesUnknown : state.owed.value_or(0);
 }
 
+// A promotion may be called off, or be finished by a node that must know of them.
+inline bool MayHaveArrears(const Settings& bound) {
+  return bound.TakesEntries() || bound.role.Is<roles::Promoting>();
+}
+
 // `most` is a position or kOwesUnknown.
 inline void RaiseOwed(DirectoryState& state, Position most) {
   const Position owed = std::max(OwedBy(state), most);

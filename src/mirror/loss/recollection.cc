@@ -5,6 +5,7 @@
 #include "cluster/members/records/retry_pause.h"
 #include "core/runtime/poll.h"
 #include "core/runtime/promise.h"
+#include "log/format/owed.h"
 #include "log/format/step_back.h"
 #include "log/takeover/takeover.h"
 #include "log/takeover/witnesses.h"
@@ -107,6 +108,11 @@ Peer SourceOf(const DirectoryState& state) { return {state.origin.name, state.or
 
 bool HasSource(const DirectoryState& state) {
   return state.settings.TakesEntries() && !state.origin.name.empty();
+}
+
+// It asks its source nothing until the promotion is called off.
+bool IsClosedStandby(const DirectoryState& state) {
+  return MayHaveArrears(state.settings) && state.settings.IsFrozen();
 }
 
 std::vector<Peer> PeersAndSource(const DirectoryState& state) {
@@ -380,7 +386,8 @@ Task<Empty> WeighEvidence(OpenLog& open_log, OfferEvidence offer) {
 
 Task<Recollection> AskPeersAbout(Cluster& cluster, PeerLinks& links, LogId log,
                                  const DirectoryState& state, Position last, Instant began) {
-  if (!CanBeWeighed(state, last)) co_return {};
+  Position possible = HasSource(state) || IsClosedStandby(state) ? kOwesUnknown : 0;
+  if (!CanBeWeighed(state, last)) co_return {.possible = IsClosedStandby(state) ? possible : 0};
   const auto ask = [&](const Peer& peer, const Recall& request, Contact& contact) {
     return KeepAsking(cluster, links.To(peer), peer, request, contact);
   };
@@ -391,7 +398,6 @@ Task<Recollection> AskPeersAbout(Cluster& cluster, PeerLinks& links, LogId log,
   const Scales scales(state, last);
   Recollection best;
   Position certain = 0;
-  Position possible = HasSource(state) ? kOwesUnknown : 0;
   for (const auto& [name, answer] : answers) {
     if (IsSource(state, name)) {
       const Position known = scales.FromSource(answer, answer.confirmed);
@@ -445,6 +451,9 @@ Task<> SeeArrearsThrough(OpenLog& open_log, PeerLinks& links, LackKeeper& lacks)
   LogContext& context = open_log.context;
   Arrears& arrears = open_log.arrears;
   for (Position seen = open_log.entries.last();;) {
+    while (IsClosedStandby(state)) {
+      co_await open_log.directory->changed().Wait();
+    }
     const Position last = open_log.entries.last();
     if (!HasSource(state) || !CanBeWeighed(state, last)) arrears.End();
     if (arrears.Remain(last)) {

@@ -32,7 +32,8 @@ struct EndPact {
   using Reply = Empty;
 
   Pact pact;
-  HARBOR_FIELDS(pact);
+  Added<bool> is_from_heir;  // So the witness does not take it for a sign of the primary.
+  HARBOR_FIELDS(pact, is_from_heir);
 };
 
 // Tells the witness that every log has bound the pact.
@@ -42,6 +43,15 @@ struct ArmPact {
 
   Pact pact;
   HARBOR_FIELDS(pact);
+};
+
+// From an heir that has stopped every promotion which could hold that grant.
+struct ReturnGrant {
+  static constexpr std::string_view kMethod = "mirror.return_grant";
+  using Reply = Empty;
+
+  OpenGrant grant;
+  HARBOR_FIELDS(grant);
 };
 
 // Whether the heir would promote itself. The witness passes it on to the primary.

@@ -99,6 +99,7 @@ Task<> PactKeeper::Step(Settings own) {
   }
   charge_->obstacle = std::move(obstacle);
   charge_->obstacle_is_of = RoleAndPactOf(own);
+  if (ledger.ok()) co_await charge_->duties.Settle(cluster_, std::move(*ledger));
 }
 
 Task<PactLedger> PactKeeper::SwapNews(Settings own) {

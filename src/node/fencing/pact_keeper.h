@@ -2,6 +2,7 @@
 
 #include "cluster/members/site/cluster.h"
 #include "core/runtime/backoff.h"
+#include "node/fencing/heir_duties.h"
 #include "node/fencing/heir_line.h"
 #include "node/fencing/pact_plan.h"
 #include "node/messages/status_messages.h"
@@ -31,6 +32,7 @@ class PactKeeper {
     explicit Charge(Network& network) : line(network) {}
 
     HeirLine line;
+    HeirDuties duties;
     Watch witness;
     Watch heir;
     std::set<LogId> bound;  // The logs that are known to have bound `bound_pact`.

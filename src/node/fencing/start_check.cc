@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "core/runtime/ready.h"
-#include "mirror/sites/abandoned_pause.h"
 #include "mirror/sites/known_sites.h"
+#include "node/fencing/heir_duties.h"
 
 namespace harbor {
 namespace {
@@ -115,8 +115,7 @@ Task<> StartCheck::AskSites(Settings own) {
   bool is_cleared = vouches.ok() && *vouches;
   if (vouches.ok() && !is_cleared && presumed.heir != ClusterId{}) {
     if (!heir_) heir_.emplace(cluster_.network());
-    const CallOff any_later{presumed.heir, {reign.founder, reign.era + 1, reign.stamp}};
-    is_cleared = (co_await Try(heir_->Call(own, any_later))).ok();
+    is_cleared = (co_await Try(heir_->Call(own, AnyAfter(presumed)))).ok();
   }
   is_asking_sites_ = false;
   if (is_cleared) Clear(SubjectOf(own));

@@ -22,8 +22,14 @@ WitnessServer::WitnessServer(Network& network) : network_(network) {
     return Ready(Empty{});
   });
   server_.Handle<EndPact>([this](const EndPact& request) {
-    LedgerFor(request.pact).End(request.pact);
+    HistoryOf(request.pact.number.reign, "", !request.is_from_heir.has_value())
+        .ledger.End(request.pact);
     spdlog::info("pact {} has ended", request.pact.number.version);
+    return Ready(Empty{});
+  });
+  server_.Handle<ReturnGrant>([this](const ReturnGrant& request) {
+    HistoryOf(request.grant.pact.number.reign, "", false).ledger.TakeBack(request.grant);
+    spdlog::info("the heir has given back its grant of pact {}", request.grant.pact.number.version);
     return Ready(Empty{});
   });
   server_.Handle<CheckStart>([this](const CheckStart& check) {
@@ -59,6 +65,7 @@ WitnessReport WitnessServer::Answer(const AskWitness& question) {
   if (question.forecast) std::tie(forecast, forecast_at) = std::pair(question.forecast, Now());
   if (Now() >= forecast_at + WitnessReport::kSilence) forecast.reset();
   const bool hears_primary = heard_at && Now() < *heard_at + WitnessReport::kSilence;
+  if (question.claim) ledger.NoteClaim();
   if (question.claim && (question.force || !hears_primary) && ledger.Grant(*question.claim)) {
     spdlog::warn("pact {} is granted for a promotion", question.claim->number.version);
   }

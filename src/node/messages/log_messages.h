@@ -65,8 +65,9 @@ struct LogDescription {
   Added<CatchUpGoal> catch_up;
   Added<SiteTime> time;
   Added<int64_t> staleness_ms;  // The age of its last entry, if that is known.
+  Added<bool> has_arrears;      // It may have lost entries that it confirmed. See arrears.h.
   HARBOR_FIELDS(settings, history, origin, first, end, whole, writable, earliest_rewind, widening,
-                seed, date_ms, catch_up, time, staleness_ms);
+                seed, date_ms, catch_up, time, staleness_ms, has_arrears);
 };
 
 // Linearizable. Waits until the log has bound this version of the settings, or a later one.

@@ -305,6 +305,7 @@ Task<LogDescription> Describe(OpenLog& open_log, DescribeLog request) {
                              .time = open_log.context.cluster.clock().Read()};
   if (const auto age_ms = open_log.executor.clock().StalenessMs())
     description.staleness_ms = *age_ms;
+  if (open_log.arrears.Remain(open_log.entries.last())) description.has_arrears = true;
   co_return description;
 }
 

@@ -1,8 +1,6 @@
 // Promotions that no operator makes or finishes. Witnessed checks the fence, the policy and the
 // limit on loss, in every test.
 
-#include <gtest/gtest-spi.h>
-
 #include "cluster/members/records/audit_trail.h"
 #include "node/fencing/messages.h"
 #include "testkit/simulator/console.h"
@@ -241,12 +239,6 @@ TEST(Failover, TheModeThatReportsRecordsEachOutageOnceAndChangesNothing) {
   EXPECT_EQ(at.dr.view().settings.demotions, 0);
 }
 
-bool AcceptsCommands(ThreeSites& at, Site& site) {
-  at.witness.TakeTally(site);
-  at.RunFor(2s);
-  return at.witness.TakeTally(site).accepted > 0;
-}
-
 // The heir lags by `lag` when the primary loses the witness too. Only the witness then comes back.
 void LoseTheLinkAndBrieflyTheWitness(Automatic& at, Duration lag) {
   at.Must(at.witness.SetFailover(at.primary, Mode::kAutomatic, 15s));
@@ -271,22 +263,29 @@ TEST(Failover, LeavesOneSiteServingIfTheHeirIsWellWithinTheLimitOrPastIt) {
 }
 
 // The heir is within the limit when it first looks, and past it once it has the grant.
-TEST(OpenBug, AFailoverThatIsRefusedAfterItsGrantStopsBothSites) {
-  for (const bool link_heals : {false, true}) {
-    SCOPED_TRACE(link_heals);
+TEST(Failover, ThatIsRefusedAfterItsGrantLeavesThePrimaryServing) {
+  for (Duration lag = 6750ms; lag <= 8500ms; lag += 250ms) {
+    SCOPED_TRACE(lag / 1ms);
     Automatic at;
-    LoseTheLinkAndBrieflyTheWitness(at, 7500ms);
-    ASSERT_TRUE(IsStandby(at.dr));
-    const bool serves = AcceptsCommands(at, at.primary);
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(serves), "serves");
-
-    // What the known issues advise.
-    link_heals ? at.fabric().Heal() : at.Must(at.Promote(at.dr));
-    Site& leader = link_heals ? at.primary : at.dr;
-    at.AwaitWrite(leader, 30s);
-    at.RunFor(2s);
-    at.ExpectServes(leader);
+    LoseTheLinkAndBrieflyTheWitness(at, lag);
+    at.ExpectServes(IsStandby(at.dr) ? at.primary : at.dr);
+    if (lag == 7500ms) EXPECT_TRUE(IsStandby(at.dr));
   }
+}
+
+TEST(Failover, ThatIsRefusedAfterItsGrantLeavesThePactForAnOperator) {
+  Automatic at;
+  at.Must(at.witness.SetFailover(at.primary, Mode::kAutomatic, 15s));
+  at.RunFor(6s);
+  at.AwaitReady(at.primary, at.dr);
+  at.fabric().Cut("primary", "dr");
+  at.RunFor(7500ms);
+  at.Isolate("primary");
+  at.scenario.Await("the closing", [&] { return !IsStandby(at.dr); });
+  at.RunFor(40s);
+  ASSERT_TRUE(IsStandby(at.dr));
+  at.Must(at.Promote(at.dr));
+  EXPECT_EQ(at.witness.fenced_promotions(), 1);
 }
 
 // The heir is lost, and then all the primary's nodes restart. The witness runs throughout.
@@ -315,20 +314,114 @@ TEST(Failover, APrimaryThatSawNoneStartsColdWithoutItsHeir) {
   at.ExpectServes(at.primary);
 }
 
-TEST(OpenBug, AGrantThatWasCalledOffBlocksALaterColdStart) {
-  for (const bool heir_returns : {false, true}) {
-    SCOPED_TRACE(heir_returns);
-    Automatic at;
-    CallOffAFailover(at);
-    StartColdWithoutTheHeir(at);
-    const bool serves = AcceptsCommands(at, at.primary);
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(serves), "serves");
+TEST(Failover, AGrantThatWasCalledOffBlocksNoLaterColdStart) {
+  Automatic at;
+  CallOffAFailover(at);
+  StartColdWithoutTheHeir(at);
+  at.ExpectServes(at.primary);
+}
 
-    // What the known issues advise.
-    heir_returns ? at.dr.BootStopped() : at.Must(at.witness.Remove(at.primary, ThreeSites::kForce));
-    at.AwaitWrite(at.primary, 30s);
-    at.ExpectServes(at.primary);
+// The command has its grant, and has yet to close the heir.
+Command& SuspendAfterItsGrant(ThreeSites& at) {
+  const auto is_granted = [&] {
+    return at.witness.Obstacle(at.primary).value_or("").find("granted") != std::string::npos;
+  };
+  Command& promote = at.crowd.Begin(at.Promote(at.dr, ThreeSites::kForce), 1);
+  while (!is_granted() && IsStandby(at.dr)) {
+    promote.Resume(1);
+    at.RunFor(1500ms);
   }
+  return promote;
+}
+
+TEST(KilledPromote, ThatHadOnlyItsGrantGivesThatBackAndCannotUseIt) {
+  ThreeSites at;
+  Command& promote = SuspendAfterItsGrant(at);
+  ASSERT_TRUE(IsStandby(at.dr));
+  at.fabric().Cut("primary", "dr");
+  at.RunFor(20s);
+  at.ExpectServes(at.primary);
+  EXPECT_TRUE(at.crowd.Resume(promote).Is(Fault::kRefused));
+  EXPECT_TRUE(IsStandby(at.dr));
+}
+
+// Its limit on loss is no obstacle.
+struct RestoredHeir : Automatic {
+  RestoredHeir() {
+    Must(witness.SetFailover(primary, Mode::kAutomatic, 10min));
+    RunFor(6s);
+    AwaitReady(primary, dr);
+  }
+
+  // Yields what puts it back, and starts it.
+  std::function<void()> TakeSnapshot() {
+    std::map<LogId, Position> kept;
+    for (const LogId log : scenario.logs()) {
+      kept[log] = dr.Status(log).value().last;
+    }
+    return [this, kept, disks = SnapshotOfDisks(dr), etcd = dr.etcd().Backup()] {
+      disks();
+      etcd();
+      scenario.monitor().AllowGoingBack(dr);
+      for (const auto& [log, last] : kept) {
+        dr.ledger(log).AllowGoingBack();
+        dr.ledger(log).Fork(Epoch{Raw(dr.view().OwnerOf(log).epoch) + 1}, last);
+      }
+      dr.BootStopped();
+    };
+  }
+
+  void ExpectRefusal() {
+    RunFor(60s);
+    EXPECT_FALSE(Leads(dr));
+    if (!Leads(dr)) AwaitObstacle(dr, "since its nodes restarted");
+  }
+};
+
+TEST(Failover, AnHeirThatWasPutBackWaitsForAnOperator) {
+  RestoredHeir at;
+  const auto put_back = at.TakeSnapshot();
+  at.RunFor(3s);
+  at.Isolate("primary");
+  put_back();
+  at.ExpectRefusal();
+}
+
+TEST(Failover, AnHeirThatWasPutBackToAFailoverThatWasCalledOffDoesNotFinishIt) {
+  RestoredHeir at;
+  at.Isolate("primary");
+  at.scenario.Await("the closing", [&] { return !IsStandby(at.dr); });
+  at.RunFor(1s);
+  const auto put_back = at.TakeSnapshot();
+  at.fabric().Heal();
+  at.RunFor(10s);
+  at.AwaitReady(at.primary, at.dr);
+  at.Isolate("primary");
+  put_back();
+  at.ExpectRefusal();
+}
+
+TEST(Failover, AnHeirThatWasPutBackUsesNoPactThatItHadEnded) {
+  RestoredHeir at;
+  const auto put_back = at.TakeSnapshot();
+  at.fabric().Cut("primary", kWitness);
+  at.scenario.Await("the pact's end", [&] { return !at.HasPact(); });
+  at.RunFor(3s);
+  at.Isolate("primary");
+  put_back();
+  at.RunFor(10s);
+  at.MustFail(at.Promote(at.dr), "has ended its pact");
+}
+
+TEST(Failover, AnHeirThatLostPowerIsReadyAgainOnceItHasHeardThePrimary) {
+  RestoredHeir at;
+  CutPower(AllOf(at.dr));
+  at.dr.BootStopped();
+  at.RunFor(10s);
+  at.AwaitReady(at.primary, at.dr);
+  at.Isolate("primary");
+  at.AwaitWrite(at.dr, 10s);
+  at.crowd.Finish();
 }
 
 void KillInItsWait(ThreeSites& at, const Crowd::Verb& verb) {

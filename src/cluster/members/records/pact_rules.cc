@@ -128,8 +128,21 @@ void PactLedger::End(const Pact& pact) {
 
 bool PactLedger::Grant(const Pact& pact) {
   if (armed != pact || Reaches(ended, pact.number)) return false;
+  const bool is_same_heir = open_grant && open_grant->pact.heir == pact.heir &&
+                            open_grant->pact.number.reign == pact.number.reign;
+  open_grant = OpenGrant{pact, is_same_heir ? open_grant->before : granted, ++claims};
   Raise(granted, pact.number);
   return true;
+}
+
+void PactLedger::NoteClaim() {
+  if (open_grant) open_grant->claims = ++claims;
+}
+
+void PactLedger::TakeBack(const OpenGrant& grant) {
+  if (open_grant != grant) return;
+  granted = grant.before;
+  open_grant.reset();
 }
 
 void PactLedger::Hear(const Reign& reign, const std::string& its_leader) {

@@ -15,6 +15,8 @@
 //           keeps its role and its witness, and awaits its heir.
 // 6. Grant. The witness grants the heir a pact that is armed, and that it has not agreed to end.
 // 7. Crown. The heir closes, unless it has agreed to end that pact, and then outwaits every lease.
+// 8. Return. An heir that is still a standby stops every promotion that has begun. The witness then
+//           drops its grants to that heir, unless one has been claimed since the heir last asked.
 //
 // The failover policy is a part of the witness's entry, so by rules 1 and 5 an heir that promotes
 // itself obeys the primary's latest. An operator may break rule 5. The primary then goes on asking
@@ -60,6 +62,16 @@ void EndAsHeir(Settings& own, const Pact& pact);
 // The same for a pact that the primary's word gives as broken, in any role.
 void NoteBrokenPact(Settings& own, const Ruling& pact);
 
+// The witness's grants to one heir in one reign.
+struct OpenGrant {
+  Pact pact;                     // The latest.
+  std::optional<Ruling> before;  // The highest that it had granted to any other.
+  uint64_t claims = 0;           // Of that process, in all.
+
+  bool operator==(const OpenGrant&) const = default;
+  HARBOR_FIELDS(pact, before, claims);
+};
+
 // The witness's side: all that one process knows of one history. The first three throw kRefused.
 struct PactLedger {
   uint64_t run = 0;
@@ -71,17 +83,22 @@ struct PactLedger {
   // The last few that had no pact left with an earlier process, so that this one knows their
   // grants.
   std::vector<Reign> known;
+  std::optional<OpenGrant> open_grant;
+  uint64_t claims = 0;
 
   void Renew(const Pact& pact) const;
   void Arm(const Pact& pact);
   void End(const Pact& pact);
   bool Grant(const Pact& pact);  // Yields whether it may.
+  // Of any claim, since one that is turned down may still find an earlier grant.
+  void NoteClaim();
+  void TakeBack(const OpenGrant& grant);
   void Hear(const Reign& reign, const std::string& its_leader);
   bool Knows(const Reign& reign) const;
   void NoteKnown(const Reign& reign);
   // Ends any pact of that reign but `own`. Yields whether no other can have crowned the heir.
   bool CheckStart(const Reign& reign, const std::optional<Ruling>& own);
-  HARBOR_FIELDS(run, armed, ended, granted, latest, leader, known);
+  HARBOR_FIELDS(run, armed, ended, granted, latest, leader, known, open_grant, claims);
 };
 
 // Why a promotion of this cluster could not fence the primary with the ledger's armed pact, or
