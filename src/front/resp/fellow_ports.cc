@@ -1,6 +1,7 @@
 #include "front/resp/fellow_ports.h"
 
 #include "cluster/members/placement/former_owners.h"
+#include "core/base/checksum.h"
 #include "front/resp/session/node.h"
 
 namespace harbor::resp {
@@ -38,7 +39,8 @@ struct ListShown {
 
   NodeId node{};
   MetaStore::Revision hour_old = 0;
-  HARBOR_FIELDS(node, hour_old);
+  uint64_t members = 0;  // A digest of those that are asked. If there are others, it yields all.
+  HARBOR_FIELDS(node, hour_old, members);
 };
 
 // The cluster's, and its branches'.
@@ -50,8 +52,18 @@ std::vector<LogId> LogsWithKeys(const View& view) {
   return logs;
 }
 
+uint64_t DigestOfMembers(const View& view) {
+  uint64_t digest = 0;
+  for (const auto& [id, member] : view.members) {
+    if (member.duty != Duty::kEvicted) digest += Mix(Raw(id));
+  }
+  return digest;
+}
+
 Task<std::vector<LogId>> ListShownIn(const View& view, ListShown asked) {
   std::vector<LogId> logs = LogsWithKeys(view);
+  // A node that has just joined may have given out a map that no other has.
+  if (asked.members != DigestOfMembers(view)) co_return logs;
   std::erase_if(logs, [&](LogId log) {
     return WasShownFor(view, log, asked.node, asked.hour_old) == Truth::kNo;
   });
@@ -130,7 +142,8 @@ Task<> FellowPorts::ReadOwners() {
 
 // Every map comes from some node's view. One that is silent may have named this node for any log.
 Task<std::set<LogId>> FellowPorts::AskAllNodes() {
-  const ListShown request{cluster_.self(), cluster_.revision_ages().HourOld()};
+  const ListShown request{cluster_.self(), cluster_.revision_ages().HourOld(),
+                          DigestOfMembers(cluster_.view())};
   Gather<std::vector<LogId>> answers;
   for (const auto& [id, member] : cluster_.view().members) {
     if (id == cluster_.self() || member.duty == Duty::kEvicted) continue;

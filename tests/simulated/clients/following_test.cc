@@ -151,6 +151,16 @@ TEST_F(FollowingUser, GetsAnErrorAndNoOldValueWhileNoPrimaryIsKnown) {
   ExpectAllNodesPointTo(scenario.primary(), scenario.dr());
 }
 
+// It may name a node that the client has never reached, and node-redis would wait for that one.
+TEST_F(FollowingUser, IsNotGivenTheLastMapOfAPrimaryThatHasDied) {
+  ExpectAllNodesPointTo(scenario.dr(), scenario.primary());
+  for (Node& node : scenario.primary().nodes()) {
+    node.machine.Crash();
+  }
+  scenario.RunFor(200ms);
+  EXPECT_THAT(Ask(scenario.dr(), {"CLUSTER", "SLOTS"}), StartsWith("CLUSTERDOWN"));
+}
+
 TEST_F(FollowingUser, MustNameAnEraToWait) {
   for (const load::Command& wait : std::vector<load::Command>{{"HARBOR.WAIT", "k", "0"},
                                                               {"HARBOR.WAIT", "k", "dr", "0"},

@@ -164,6 +164,36 @@ TEST_F(Scans, MissNoLogThatIsHandedToANodeWhichCannotHearOfIt) {
   EXPECT_TRUE(cursor != "0" || std::ranges::none_of(keys, is_missed));
 }
 
+TEST_F(Scans, MissNoLogThatOnlyANewNodeShowsHereWhileEtcdIsDown) {
+  Node& heir = scenario.Owner(site);
+  const std::vector<LogId> logs = scenario.logs();
+  const LogId log = *std::ranges::find_if(logs, [&](LogId id) { return site.Owner(id) != &heir; });
+  site.etcd().cut_off = {heir.name()};
+  scenario.intercept = [&heir](const Scenario::Message& message) {
+    const bool tells_view = message.method == "cluster.changes" || message.method == "cluster.news";
+    return Scenario::Fate{.lost = tells_view && message.to.name == heir.name()};
+  };
+  Node& joined = site.AddNode();
+  scenario.Await("the new node", [&] { return joined.core != nullptr; });
+  scenario.RunFor(100ms);
+  ASSERT_EQ(heir.core->cluster().view().Find(joined.id()), nullptr);
+
+  // Only the new node hears of the move before etcd is lost.
+  const View view = site.view();
+  site.etcd().down = true;
+  {
+    const auto entered = joined.machine.Enter();
+    const Epoch next{Raw(view.OwnerOf(log).epoch) + 1};
+    joined.core->cluster().Learn({OwnerKey(log), PackMeta(NextOwner(view, log, heir.id(), next, 0)),
+                                  view.LastRevision() + 1});
+  }
+  Scan(heir);
+  for (const Bytes& key : keys) {
+    EXPECT_TRUE(view.LogOf(SlotOf(key)) != log || found.contains(key)) << key;
+  }
+  scenario.intercept = nullptr;
+}
+
 TEST_F(Scans, CoverEveryLogWhileEtcdAndAnyNodeAreSilent) {
   Node& silent = scenario.Owner(site);
   Drain(silent);

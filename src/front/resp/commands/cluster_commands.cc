@@ -163,7 +163,8 @@ void ReplyMap(Client& client, Args args, Reply& reply) {
 
 template <Render kRender>
 Task<> FindAndReplyMap(Client& client, Args args, Reply& reply) {
-  co_await client.node.primary_site.AwaitSearch();
+  const bool is_fresh = co_await client.node.primary_site.AwaitFreshMap();
+  if (!is_fresh && client.BelongsElsewhere()) throw Rejection(client.node.NoPrimary());
   ReplyMap<kRender>(client, args, reply);
 }
 

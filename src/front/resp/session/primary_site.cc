@@ -33,6 +33,17 @@ Task<> PrimarySite::AwaitSearch() {
   }
 }
 
+Task<bool> PrimarySite::AwaitFreshMap() {
+  const uint64_t before = answers_;
+  const Instant give_up = Now() + kPatience;
+  if (Map() != nullptr) missed_.Notify();
+  while (!KeepsFollowers(router_.view().settings) && answers_ == before && Now() < give_up) {
+    if (Map() == nullptr && IsUnknown()) break;
+    co_await searched_.Wait(std::min(give_up, Now() + kFirstPause));
+  }
+  co_return answers_ != before;
+}
+
 Task<> PrimarySite::SearchWhileWanted() {
   Backoff pauses(kFirstPause, kRenewal);
   while (Now() < *wanted_at_ + kWantedFor && !KeepsFollowers(router_.view().settings)) {
@@ -46,6 +57,7 @@ Task<> PrimarySite::SearchWhileWanted() {
     if (!found_ || found_->slots != found->slots) changed_();
     found_ = std::move(found);
     found_at_ = Now();
+    ++answers_;
     missing_since_.reset();
     searched_.Notify();
     pauses.Reset();

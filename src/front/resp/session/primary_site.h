@@ -24,6 +24,9 @@ class PrimarySite {
   bool IsUnknown() const { return missing_since_ && Now() >= *missing_since_ + kPatience; }
   // Returns once this cluster keeps its followers, the map is known, or IsUnknown.
   Task<> AwaitSearch();
+  // Likewise, but yields whether the primary has answered since the call. A dying primary's last
+  // map may name a node that is new to the client and dead, for which node-redis waits for ever.
+  Task<bool> AwaitFreshMap();
 
  private:
   Task<> SearchWhileWanted();
@@ -33,6 +36,7 @@ class PrimarySite {
   const std::function<void()> changed_;
   std::optional<PrimaryMap> found_;
   Instant found_at_{};
+  uint64_t answers_ = 0;
   Reign followed_;  // By this cluster, when `found_` was last checked.
   std::optional<Instant> missing_since_;
   std::optional<Instant> wanted_at_;  // Set while the search runs.
