@@ -47,24 +47,11 @@ One random seed in nine now has a witness, and all 160 of the first passed. Half
 **The run in which node-redis hung.** The heir had promoted itself after 8 s. The primary's nodes had not died quite at once, and one had marked another down.
 A refresh of that library's slot map waits for a connection to each node that is new to it, with the manual's strategy for ever, and no second refresh starts meanwhile.
 Against a mock server it hung whenever the map briefly named a dead node that it had not known, and recovered otherwise. Neither `minimizeConnections` nor a strategy that gives up helped.
-That the real run took such a map is inferred from its log. A dying primary can hand one out too, so the standby cannot prevent it, and it is a known issue. `test_following_clients_go_on_after_a_disaster` can fail by it.
+That the real run took such a map is inferred from its log. The standby [no longer passes such a map on](bugs/standby-passes-on-a-dead-primarys-map.md).
 
 ## Not done
 
-- A forced `promote` that is killed in the round trip between its grant and its closing leaves no trace at the heir. If the primary then reaches only the witness, and failover is manual, neither site serves until the command is run again.
 - Nothing was measured at 400 logs: neither the failover, nor what the forecast adds to the lag.
 - No following client was timed beside a primary that is silent to the clients too. By the manual's figures, redis-py would need about 15 s in all, and Glide more.
 
-## Not built: confirming when a peer is available
-
-Confirming users still get `UNCONFIRMED` after a failover, until an operator rejoins the old primary or turns confirming off. This is a design for `harbor user set --confirm-when-available`. It has no model and no code.
-
-The invariant is that such a user is answered by one site alone only while no promotion that lacks the write can happen without `--unfenced`.
-
-1. **Begin.** The primary's node in charge puts `alone_since`, a `Ruling`, in the settings, once no peer has been current for some seconds. It may do so only with no pact and no broken pact, and only if every site that may lead is known to have stored a witness. That knowledge must itself be stored, and passed on in the word, so that a promoted heir has it at once.
-2. **Answer.** A log answers alone only while it has *bound* that setting. So each log records the period, and a takeover or `recover` keeps it. An owner must still prove that it owns the log, so a read keeps its empty entry.
-3. **End.** When a peer is current again, the setting becomes *ending*, and logs that bind that wait for receipts again. Once every log has, the word gives that peer a new `since`, as after a pause. Its logs then get goals, and `promote` needs `--force` until they have reached them.
-4. **Arm.** No pact is made, and `witness remove` and `switchover` are refused, until the heir has reported those goals as reached. Only then is the setting dropped.
-
-What a model must try: a log that binds the end late, beside a new pact; a third site that never stored the witness; an old primary that is alone while its heir is promoted with `--unfenced`; and either etcd put back to inside the period.
-The hard case is the promoted heir. The old primary is fenced only while it cannot be promoted back without a flag, which holds since it knows of the witness and the new reign has no pact. A primary that was put back to before its witness breaks that.
+Confirming users can [go on alone](answering-alone.md) after a failover.

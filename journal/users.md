@@ -27,7 +27,7 @@ So etcd won after all. Its two drawbacks above are met by the settings, which ev
 | --- | --- | --- |
 | How do users cross the link? | A call of their own, between sites that may lead. | The primary's word is passed on to peers that only receive. Entries of a log would be filtered, rewound and exported, and shown to readers. |
 | One list, or a record for each name? | Records, merged by name, with removals kept. | With one list, a new primary's first change would drop a removal that the old one made while cut off. |
-| Which change is later? | The one of the later reign, then the one with more changes behind it, [weighted](bugs/earlier-change-undoes-a-removal.md) so that a removal or a new password wins. | Dates trust clocks. Counts alone let an old primary's three unheard changes undo its successor's removal. |
+| Which change is later? | The one that knew of the other. [Rivals are merged field by field](bugs/rival-change-undoes-a-whole-user.md). | Dates trust clocks. A total order of whole accounts, by reigns and [weighted counts](bugs/earlier-change-undoes-a-removal.md), undid changes silently. |
 | Where may the command run? | At any site that is not frozen. | Only at the primary would leave no way to revoke a password at a standby whose primary is down. |
 | What if etcd does not answer? | An error, which names `--file`. | Falling back to the file would report a removal that a record overrides. |
 | What if the other site does not confirm? | It succeeds, and warns. | Failing would make the runbook's step after a disaster always fail. |
@@ -35,4 +35,4 @@ So etcd won after all. Its two drawbacks above are met by the settings, which ev
 
 The call carries the news of promotions too, and a deposed site stores no users. Otherwise an old primary could learn that a user no longer confirms before it learned that it was replaced.
 
-There is no Spin model, since the merge takes the greater of a total order. The simulator changes one user at two or three sites under all faults, and demands that they agree and undo no confirmed change.
+`users.pml` checks the merge, in 1.3 million states with four changes. The simulator changes one user at two or three sites under all faults, and demands that they agree and undo no confirmed change.

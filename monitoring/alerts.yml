@@ -118,6 +118,12 @@ groups:
         annotations:
           summary: "A promotion would not fence {{ $labels.cluster }}."
 
+      - alert: HarborAnsweringAlone
+        expr: max by (cluster) (harbor_alone_seconds) > 60
+        labels: {severity: warning}
+        annotations:
+          summary: "For {{ $value }} s, {{ $labels.cluster }} alone has held some users' writes."
+
       - alert: HarborCannotFailOver
         expr: |
           max by (cluster) (harbor_failover_ready) == 0

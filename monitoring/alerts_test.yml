@@ -172,6 +172,19 @@ tests:
           - exp_labels: {severity: warning, cluster: p}
             exp_annotations: {summary: "A disaster at p would not promote its heir."}
 
+  - name: a short time alone raises no alert
+    interval: 1m
+    input_series:
+      - {series: 'harbor_alone_seconds{cluster="p",node="a"}', values: 0 30 90 0}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: HarborAnsweringAlone}
+      - eval_time: 2m
+        alertname: HarborAnsweringAlone
+        exp_alerts:
+          - exp_labels: {severity: warning, cluster: p}
+            exp_annotations: {summary: "For 90 s, p alone has held some users' writes."}
+      - {eval_time: 3m, alertname: HarborAnsweringAlone}
+
   - name: stripes alert by the blocks that they can still lose
     interval: 1m
     input_series:

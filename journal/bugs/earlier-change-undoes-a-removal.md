@@ -17,9 +17,4 @@ made at the primary. The order is still total, and a change still outranks all t
 
 **Cost** A removal also beats a new password that the other site set later in the same cut. Add the user again.
 
-**Still open** One whole account wins, and nothing reports the loser. So a new password at one site undoes a lower access at the other, and a flag's change
-at the primary undoes a lower access at the standby. The first record of a file's user counts as a new password, so there the primary's flag also undoes the
-standby's password. A later reign still beats all that it has not heard. Merging each field by itself would end these, and needs new stored fields.
-
-The same tester found two more, which are in the known issues. `peer remove` does not end a peer's right to change users, which rests on its certificate.
-And a loopback standby that is left with no user asks for no password after a restart.
+**Replaced** One whole account still won, so the weights gave way to [a merge of each field](rival-change-undoes-a-whole-user.md).

@@ -1,4 +1,4 @@
-# A failover that is refused after its grant stops both sites (open)
+# A failover that was refused after its grant stopped both sites
 
 **Found by** a model that tested automatic failover on real processes, in two runs of two.
 
@@ -16,9 +16,14 @@ By reading, every limit has such a window, if the heir lags by about that much.
 
 **Cause** `promote.cc` calls `RequireWithinPolicy`, spends 1.5 s or more looking for the primary, takes the grant in `FenceGuard::Close`, and calls it again. An heir that fails only the second check becomes a standby again. But nothing gives a grant back, and `PactLedger::Renew` never renews a granted pact. So only the heir can give the primary a lease, and that is cut off.
 
-**Fix, not built** An heir that calls a promotion off stores that pact in `ended_pact`, in the same commit. It then tells the witness, until that has heard. The witness marks the pact as ended and drops the grant, so it may renew or end it again.
-The invariant would be that the witness drops a grant only once no command can crown the heir with it. That changes roles, so `witness.pml` and `cold_start.pml` come first, with a suspended `promote` and an heir that is put back. There was no time for them. It should also mend [the cold start](old-grant-blocks-a-cold-start.md).
+**Invariant** The witness drops a grant only once no command has crowned the heir with it, or can.
 
-Checking the limit again just before the claim, with a margin, would only narrow the window. The heir can be slow after any check, and other checks follow the grant too.
+**Fix** The witness counts claims. An heir that has been a standby for 4 s beside one count signs its record of changes, which stops every command that has begun, and sends that count back. The witness drops the grant unless another claim has come.
+That also covers a `promote` that dies between its grant and its closing, and [the cold start](old-grant-blocks-a-cold-start.md).
 
-**Test** `OpenBug.AFailoverThatIsRefusedAfterItsGrantStopsBothSites` is expected to fail. It also shows that either remedy works: mending the link, or `promote` on the heir with no flag. `Failover.LeavesOneSiteServingIfTheHeirIsWellWithinTheLimitOrPastIt` is its control.
+**Rejected** The first idea was for the heir to store that the pact has ended. But then a log must bind that, which an heir that called off for want of nodes cannot. And if the primary is really dead, the operator would need `--unfenced`, where the pact is still good. A signature needs only etcd, and keeps the pact.
+Checking the limit again just before the claim would only narrow the window.
+
+**Tests** `Failover.ThatIsRefusedAfterItsGrantLeavesThePrimaryServing` was the expected failure, and now tries the whole window. `KilledPromote.ThatHadOnlyItsGrantGivesThatBackAndCannotUseIt` is new. `witness.pml` has `RETURN_UNSIGNED`, `RETURN_CROWNED` and `RETURN_LATE`.
+
+**What remains** An heir that cannot reach the witness cannot give its grant back, and the witness cannot tell that from a promotion.

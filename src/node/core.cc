@@ -119,7 +119,7 @@ class RunningCore final : public Core {
     ServeRewriting(server_, *host_);
     ServeKeyReloads(server_, cluster_.stripe_keys());
     primary_search_.emplace(cluster_, server_, [this] { return Source(); });
-    fencing_.emplace(cluster_, server_, surroundings_.promote);
+    fencing_.emplace(cluster_, server_, logs(), surroundings_.promote);
     users_.emplace(cluster_, server_);
     if (surroundings_.measure_power) {
       server_.Handle<GetLoad>(

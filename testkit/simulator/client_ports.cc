@@ -7,7 +7,7 @@
 namespace harbor::simulate {
 namespace {
 
-constexpr const char* kNames[] = {"plain", "confirming", "following"};
+constexpr const char* kNames[] = {"plain", "confirming", "following", "when-available"};
 constexpr BytesView kPassword = "secret";
 // Of that password, with one round, since every process that starts has to check it.
 constexpr std::string_view kPasswordHash =
@@ -42,7 +42,8 @@ resp::Node& ClientPorts::PortOf(Node& node) {
   RespOptions options{
       .users = {{"plain", hash, Access::kAdmin},
                 {"confirming", hash, Access::kAdmin, true},
-                {"following", hash, Access::kAdmin, false, true}},
+                {"following", hash, Access::kAdmin, false, true},
+                {"when-available", hash, Access::kAdmin, true, false, true}},
       .await_peer = std::bind_front(AwaitPeerCatchUp, std::ref(node.core->cluster())),
       .find_primary = std::bind_front(&Core::FindPrimaryMap, node.core)};
   ServePeerCatchUp(node.core->server(), node.core->logs());

@@ -13,7 +13,7 @@ namespace harbor::simulate {
 // port for its first client.
 class ClientPorts {
  public:
-  enum class User : uint8_t { kPlain, kConfirming, kFollowing };
+  enum class User : uint8_t { kPlain, kConfirming, kFollowing, kWhenAvailable };
   using Replies = std::vector<load::Reply>;
 
   // Connects, logs in and sends one pipeline. Yields fewer replies than commands if the node closes

@@ -20,7 +20,7 @@ int64_t NumberIn(const load::Reply& reply) {
 
 }  // namespace
 
-Payers::Payers(Deployment& deployment) : deployment_(deployment) {
+Payers::Payers(Deployment& deployment, User user) : deployment_(deployment), user_(user) {
   const LogMap map = deployment.plan().log_map();
   for (const LogId log : deployment.logs()) {
     if (!map.FirstSlotOf(log)) continue;
@@ -77,7 +77,7 @@ Task<> Payers::Visit(Site& site, Node& node, Account& account) {
   }
   const Sent sent{site, account.highest, replaced_ == &site};
   ++visiting_;
-  auto replies = co_await Try(ports_.Exchange(node, User::kConfirming, std::move(commands)));
+  auto replies = co_await Try(ports_.Exchange(node, user_, std::move(commands)));
   --visiting_;
   if (!replies.ok()) co_return;
   deployment_.verdict().Require(replies->size() == receipts.size(),

@@ -3,7 +3,7 @@
 import contextlib
 import time
 
-from harness import wait_until
+from harness import ReplyError, wait_until
 from harness.tellers import LIBRARIES, OPENING, Teller, await_progress
 from test_witness import Recorder, metric, topics
 
@@ -95,3 +95,34 @@ def test_a_pact_that_was_dropped_by_force_is_ended_later(start_pair):
     assert "dropped by force" in topics(pair, "primary")["witness"]
     pair.link("--heal")
     wait_until(lambda: "witness" not in topics(pair, "primary"), "the pact to end")
+
+
+def test_payments_go_on_while_one_site_is_alone(start_pair):
+    pair = start_ready(start_pair, "--automatic")
+    pair.add_confirming_user()
+    when_available = "user", "set", "default", "--confirm-when-available"
+    assert "a file cannot hold it" in pair.run("primary", "user", "add", "app", "--access", "admin",
+                                               "--password-file", pair.dir / "new", "--file",
+                                               "--confirm-when-available", expect=1).stderr
+    pair.run("primary", *when_available)
+
+    def pays(cluster, key):
+        try:
+            return pair.client(cluster, auth=("default", "secret")).call("SET", key, "paid") == "OK"
+        except (ReplyError, OSError):
+            return False
+
+    pair.link("--cut")
+    wait_until(lambda: pays("primary", "alone"), "a payment without DR")
+    assert "only this site" in topics(pair, "primary")["alone"]
+    assert pair.status("primary")["witness"]["alone_ms"] > 0
+    assert "answered users alone" in pair.run("primary", "witness", "remove", expect=1).stderr
+    pair.link("--heal")
+    wait_until(lambda: failover(pair, "primary")["ready"], "the next pact")
+    assert pair.status("primary")["witness"]["alone_ms"] is None
+
+    pair.kill(*pair.names("primary", None))
+    struck = time.monotonic()
+    wait_until(lambda: pays("dr", "later"), "a payment after the failover")
+    print(f"payments went on after {time.monotonic() - struck:.1f} s")
+    pair.assert_holds("dr", {"alone": b"paid", "later": b"paid"})

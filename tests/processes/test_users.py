@@ -184,3 +184,35 @@ def test_differences_between_the_sites_are_reported_until_they_are_mended(start_
     wait_until(lambda: advice_on_users(pair, "primary") == "", "no difference")
     for login in (("app", "first"), ("both", "primary")):
         wait_until(lambda: admits(pair, "dr", login) == {True}, "the primary's users")
+
+
+def test_rival_changes_in_a_cut_are_merged_cautiously_and_reported(start_pair):
+    pair = start_pair(dr=14, logs=1, link_rtt_ms=2)
+    change(pair, "primary", "add", "app", "leaked", "--access", "read-write", "--local")
+    pair.link("--cut")
+    pair.run("dr", "user", "set", "app", "--access", "read-only")
+    change(pair, "primary", "set", "app", "new", "--access", "admin")
+    pair.link("--heal")
+    for cluster in ("primary", "dr"):
+        wait_until(lambda: "disagree on its access" in advice_on_users(pair, cluster), "a warning")
+        wait_until(lambda: admits(pair, cluster, ("app", "new")) == {True}, "the new password")
+    with pytest.raises(ReplyError, match="NOPERM"):
+        pair.client("primary", auth=("app", "new")).call("SET", "key", "value")
+    pair.run("primary", "user", "set", "app")
+    for cluster in ("primary", "dr"):
+        wait_until(lambda: advice_on_users(pair, cluster) == "", "no warning")
+
+
+def test_a_standby_whose_last_user_was_removed_stays_shut_after_a_restart(start_pair):
+    pair = start_pair(dr=14, logs=1, link_rtt_ms=2)
+    change(pair, "primary", "add", "local", "first", "--access", "admin", "--file")
+    change(pair, "primary", "add", "app", "second", "--access", "admin")
+    pair.run("primary", "user", "remove", "app")
+    pair.kill("dr-0")
+    pair.start("dr-0")
+    node = pair.process("dr-0")
+    wait_until(lambda: None not in admits(pair, "dr", ("app", "second")), "the client port")
+    with Connection(node["client"]) as connection, pytest.raises(ReplyError, match="NOAUTH"):
+        connection.call("DBSIZE")
+    with pytest.raises(urllib.error.HTTPError, match="401"):
+        urllib.request.urlopen(f"http://{node['http']}/metrics")

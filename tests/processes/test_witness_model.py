@@ -11,9 +11,8 @@ from test_model import check
     ("PACTS=1 TWO", "no property"),
     ("RESTARTS=0 LEASE=1 AUTO", "no property"),
     ("RESTARTS=0 LEASE=1 BREAKS", "no property"),
-    ("RESTARTS=0 LEASE=1 RETURNS", "no property"),
     ("PACTS=1 LEASE=1 TWO RETURNS", "no property"),
-    ("PACTS=1 RESTARTS=0 LEASE=1 PUT_BACK RETURNS", "no property"),
+    ("PACTS=1 RESTARTS=0 LEASE=1 PUT_BACK", "no property"),
     ("PACTS=1 FROM_RECEIPT", "one_writer"),
     ("PACTS=1 RELAY_WHOLE", "one_writer"),
     ("PACTS=1 ANY_RUN", "one_writer"),
@@ -44,3 +43,17 @@ from test_model import check
 ])
 def test_the_rules_hold_and_each_is_needed(defines, broken):
     assert f"{broken} fails" in check(f"--model=witness {defines}")
+
+
+@pytest.mark.parametrize("defines, broken", [
+    ("", "no property"),
+    ("THIRD", "no property"),
+    ("PUT_BACK", "no property"),
+    *((weakening, "keeps_replies") for weakening in (
+        "BEGIN_IN_PACT", "PACT_WHILE_ALONE", "ANSWER_EARLY", "ANSWER_BY_VIEW", "DROP_UNBOUND",
+        "DROP_UNSHIPPED", "REMOVE_ALONE", "THIRD ANY_PEER", "STAYS_AWARE",
+        "PUT_BACK ALONE_IN_DOUBT")),
+    ("SEE_FENCE", "never_fenced"),
+])
+def test_a_reply_that_is_given_alone_survives_a_fenced_promotion(defines, broken):
+    assert f"{broken} fails" in check(f"--model=alone {defines}")

@@ -56,7 +56,8 @@ void FenceGuard::RequireFlags(const FenceOutlook& outlook) const {
   Fail(Fault::kRefused,
        "the old primary cannot be fenced: {}. If it is running, it goes on acknowledging writes "
        "that {} will never have. And if it has paused or removed {} unheard, confirmed writes are "
-       "lost too. Make sure that it has stopped, and then add --unfenced",
+       "lost too, as are any that it has answered alone. Make sure that it has stopped, and then "
+       "add --unfenced",
        outlook.obstacle, change_.settings().name, change_.settings().name);
 }
 

@@ -10,6 +10,7 @@
 #include "cli/operate/peers.h"
 #include "cli/operate/primary_guard.h"
 #include "cli/operate/reigns.h"
+#include "cluster/members/records/alone_rules.h"
 #include "mirror/wire/admission.h"
 #include "node/requests/promotion_requests.h"
 
@@ -393,6 +394,8 @@ Task<Promotion> Promote(RoleChange& change, PromoteOptions options) {
   co_await change.Commit(role_events::Crown{plan.reign}, [&](Settings& settings) {
     std::ranges::copy(std::views::keys(logs.waiting), std::back_inserter(settings.unseen));
     if (source) ShipTo(settings, *source);
+    // It cannot remove its witness, since it can no longer end its pact.
+    if (outlook.is_fenced() && settings.awaited) NoteAware(settings, settings.awaited->primary);
     NoteStartOfReign(settings, described, described.front());
     // A primary that this cluster has only heard of may lack what this one holds.
     if (!HoldLatestReign(described)) settings.awaited.reset();

@@ -8,6 +8,7 @@ namespace harbor {
 namespace {
 
 struct Recorded {
+  std::optional<UserRecord> before;  // The first try, whose answer from etcd may have been lost.
   UserRecord record;
   std::vector<UserComparison> sites;
 };
@@ -18,26 +19,36 @@ Task<> AwaitOthers(Site& site, Recorded& recorded) {
   co_await site.Refresh();
 }
 
+// A user that has that setting keeps it when the witness is removed, and then always confirms.
+void RequireWitnessIfMayBeAlone(const Settings& own, const std::string& name,
+                                const std::optional<UserAccount>& account) {
+  if (own.witness || !account || !account->may_be_alone) return;
+  if (AccountsInForce({}, UsersOf(own))[name].may_be_alone) return;
+  Fail(Fault::kRefused,
+       "--confirm-when-available needs a witness, or a standby could be promoted without that "
+       "user's writes; see `harbor witness add`");
+}
+
 }  // namespace
 
 Task<std::vector<UserComparison>> CompareUsers(Site& site) {
   return FirstAnswer(site, ShareUsers{}, {.timeout = 2 * ShareUsers::kPatience});
 }
 
-Task<UserChanged> ChangeUser(Site& site, std::string name, UserChange change) {
+Task<UserChanged> ChangeUser(Site& site, std::string name, UserChange change,
+                             std::optional<UserAccount> of_file) {
   Recorded recorded;
-  const auto record = [&, id = Random()](Settings& settings) {
-    const UserRecords before = UsersOf(settings);
-    // etcd's answer to the first try may have been lost.
-    if (!before.contains(name) || before.at(name).id != id) {
-      RecordUser(settings, name, change(before), id);
-    }
+  const auto record = [&](Settings& settings) {
+    if (!recorded.before) recorded.before = UsersOf(settings)[name];
+    const std::optional<UserAccount> account = change(UsersOf(settings));
+    RequireWitnessIfMayBeAlone(settings, name, account);
+    RecordUser(settings, name, account, of_file);
     recorded.record = settings.users->at(name);
   };
   const ChangeWords words{"the change of the user " + name, "Run this again to check"};
   co_await RecordAndAwait(site, words, record,
                           [&](const Settings&) { return AwaitOthers(site, recorded); });
-  if (UsersOf(site.settings())[name] != recorded.record) {
+  if (!StillHolds(*recorded.before, recorded.record, UsersOf(site.settings())[name])) {
     Fail(Fault::kRefused, "another change of the user {} has overridden this one; run it again",
          name);
   }

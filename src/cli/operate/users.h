@@ -18,8 +18,9 @@ struct UserChanged {
 };
 
 // Returns once this site's logs hold the change, and the others have had their say. Safe to run
-// again.
-Task<UserChanged> ChangeUser(Site& site, std::string name, UserChange change);
+// again. `of_file` is as for RecordUser.
+Task<UserChanged> ChangeUser(Site& site, std::string name, UserChange change,
+                             std::optional<UserAccount> of_file = {});
 
 // With every other site that may lead.
 Task<std::vector<UserComparison>> CompareUsers(Site& site);

@@ -134,8 +134,9 @@ Task<bool> RemoveWitness(Site& site, bool force) {
   if (!site.settings().witness) Fail(Fault::kNotFound, "{} has no witness", site.name());
   if (!force) co_await EndAnyPact(site);
   const bool breaks_pact = force && !(co_await Try(EndAnyPact(site))).ok();
-  const auto remove = [breaks_pact](Settings& settings) {
+  const auto remove = [force, breaks_pact](Settings& settings) {
     RequirePrimary(settings);
+    if (force) settings.alone.reset();
     if (breaks_pact) BreakPact(settings);
     settings.witness.reset();
   };

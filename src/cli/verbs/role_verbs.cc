@@ -80,7 +80,8 @@ class PromoteVerb : public Verb {
     // An interrupted run may have exported and dropped them.
     if (file) promotion.exported = file->size();
     json_ ? PrintJson(promotion) : Print(config.name(), promotion);
-    if (!json_ && !dry_run_ && !promotion.was_primary) PrintConfirmingUsers(admin);
+    if (!json_ && !dry_run_ && !promotion.was_primary)
+      PrintConfirmingUsers(admin, promotion.fence.is_fenced());
     FailForUnreadableLogs(promotion);
     return kExitSuccess;
   }
@@ -96,11 +97,11 @@ class PromoteVerb : public Verb {
     std::ignore = std::fflush(stdout);
   }
 
-  void PrintConfirmingUsers(const Admin& admin) const {
+  void PrintConfirmingUsers(const Admin& admin, bool is_fenced) const {
     std::vector<std::string> names;
     for (const User& user :
          WithRecords(admin.config().clients.users, UsersOf(admin.view().settings))) {
-      if (user.confirms) names.push_back(user.name);
+      if (user.confirms && !(user.may_be_alone && is_fenced)) names.push_back(user.name);
     }
     if (names.empty()) return;
     fmt::print(

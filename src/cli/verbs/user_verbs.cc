@@ -22,14 +22,27 @@ CLI::Option* AddPasswordOption(CLI::App& app, std::string& file) {
       ->type_name("FILE");
 }
 
-void AddConfirmOption(CLI::App& app, std::optional<bool>& confirms) {
+enum class Confirming : uint8_t { kNever, kWhenAvailable, kAlways };
+
+void AddConfirmOption(CLI::App& app, std::optional<Confirming>& confirms) {
   CLI::Option* on = app.add_flag_callback(
-      "--confirm", [&confirms] { confirms = true; },
+      "--confirm", [&confirms] { confirms = Confirming::kAlways; },
       "Hold each of the user's replies until a peer has confirmed it");
+  CLI::Option* off = app.add_flag_callback(
+      "--no-confirm", [&confirms] { confirms = Confirming::kNever; },
+      "Answer once this cluster has committed, as for a new user");
+  off->excludes(on);
   app.add_flag_callback(
-         "--no-confirm", [&confirms] { confirms = false; },
-         "Answer once this cluster has committed, as for a new user")
-      ->excludes(on);
+         "--confirm-when-available", [&confirms] { confirms = Confirming::kWhenAvailable; },
+         "As --confirm, but answer from this site alone while the standby is away. A disaster "
+         "loses those writes. Needs a witness")
+      ->excludes(on)
+      ->excludes(off);
+}
+
+void SetConfirming(User& user, Confirming confirming) {
+  user.confirms = confirming != Confirming::kNever;
+  user.may_be_alone = confirming == Confirming::kWhenAvailable;
 }
 
 void AddFollowOption(CLI::App& app, std::optional<bool>& follows) {
@@ -88,6 +101,11 @@ class UserVerb : public Verb {
   void EditFile() {
     EditConfig(path_, [&](const Config& config, const std::string& text) {
       const std::optional<User> user = Change(config.clients.users);
+      if (user && user->may_be_alone) {
+        Fail(Fault::kRefused,
+             "--confirm-when-available needs a witness, so a file cannot hold it; see `harbor "
+             "witness add`");
+      }
       const std::string entry = user ? UserText(*user) : "";
       const bool is_new = FindUser(config.clients.users, name_) == nullptr;
       return is_new ? text + entry : ReplaceEntry(text, "users", name_, entry);
@@ -111,11 +129,14 @@ class UserVerb : public Verb {
       return;
     }
     const auto change = [&](const UserRecords& records) -> std::optional<UserAccount> {
-      was_removed_ = records.contains(name_) && !records.at(name_).account;
+      was_removed_ = records.contains(name_) && !AccountIn(records.at(name_));
       const std::optional<User> user = Change(WithRecords(admin.config().clients.users, records));
       return user ? std::optional(AccountOf(*user)) : std::nullopt;
     };
-    auto [sites, unconfirmed] = admin.Run(ChangeUser(admin.site(), name_, change));
+    std::optional<UserAccount> of_file;
+    if (const User* user = FindUser(admin.config().clients.users, name_))
+      of_file = AccountOf(*user);
+    auto [sites, unconfirmed] = admin.Run(ChangeUser(admin.site(), name_, change, of_file));
     sites.insert(sites.begin(), admin.config().name());
     fmt::print("{} the user {} at {}.\n", done(), name_, fmt::join(sites, " and "));
     std::ignore = std::fflush(stdout);
@@ -140,9 +161,8 @@ class UserAdd : public UserVerb {
 
  private:
   std::optional<User> Change(const std::vector<User>& users) override {
-    User user{.name = ParseName(name_),
-              .access = ParseAccess(access_),
-              .confirms = confirms_.value_or(false)};
+    User user{.name = ParseName(name_), .access = ParseAccess(access_)};
+    SetConfirming(user, confirms_.value_or(Confirming::kNever));
     user.follows = follows_.value_or(user.access == Access::kReadWrite);
     const User* known = FindUser(users, name_);
     if (known == nullptr) {
@@ -158,7 +178,7 @@ class UserAdd : public UserVerb {
 
   std::string access_;
   std::string password_file_;
-  std::optional<bool> confirms_;
+  std::optional<Confirming> confirms_;
   std::optional<bool> follows_;
 };
 
@@ -185,7 +205,7 @@ class UserSet : public UserVerb {
     if (!password_file_.empty() && !HasPasswordIn(password_file_, user)) {
       user.password_hash = HashOfPasswordIn(password_file_);
     }
-    if (confirms_) user.confirms = *confirms_;
+    if (confirms_) SetConfirming(user, *confirms_);
     if (follows_) user.follows = *follows_;
     return user;
   }
@@ -193,7 +213,7 @@ class UserSet : public UserVerb {
 
   std::string access_;
   std::string password_file_;
-  std::optional<bool> confirms_;
+  std::optional<Confirming> confirms_;
   std::optional<bool> follows_;
 };
 
@@ -202,10 +222,8 @@ class UserRemove : public UserVerb {
     if (was_removed_) return std::nullopt;
     Existing(users);
     if (users.size() == 1) {
-      Fail(Fault::kRefused,
-           "'{}' is the last user, and a node that starts with none asks for no "
-           "password; add another first",
-           name_);
+      Fail(Fault::kRefused, "'{}' is the last user, so {}; add another first", name_,
+           only_file_ ? "a node that starts would ask for no password" : "nobody could log in");
     }
     return std::nullopt;
   }

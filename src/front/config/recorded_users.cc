@@ -17,7 +17,8 @@ bool MakesSense(const UserAccount& account) {
 }  // namespace
 
 UserAccount AccountOf(const User& user) {
-  return {user.password_hash, static_cast<uint8_t>(user.access), user.confirms, user.follows};
+  return {user.password_hash, static_cast<uint8_t>(user.access), user.confirms, user.follows,
+          user.may_be_alone};
 }
 
 UserAccounts AccountsOf(const std::vector<User>& users) {
@@ -33,7 +34,7 @@ std::vector<User> WithRecords(const std::vector<User>& of_file, const UserRecord
   for (const auto& [name, account] : AccountsInForce(AccountsOf(of_file), records)) {
     if (!MakesSense(account)) continue;
     users.push_back({name, account.password_hash, static_cast<Access>(account.access),
-                     account.confirms, account.follows});
+                     account.confirms, account.follows, account.may_be_alone});
   }
   return users;
 }

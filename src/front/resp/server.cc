@@ -46,6 +46,7 @@ class Server final : public RespServer {
   const RespCounters& counters() const override { return node_.counters; }
   size_t backlog_bytes() const override { return node_.backlog_bytes; }
   void SetUsers(const std::vector<User>& users) override { node_.SetUsers(users); }
+  void RequireLogin() override { node_.authenticator.RequireLogin(); }
 
   void ScaleBuffers(double share, bool takes_large_values) override {
     const auto scale = [&](Budget& budget, size_t whole) {

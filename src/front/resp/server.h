@@ -43,6 +43,8 @@ class RespServer {
   virtual size_t backlog_bytes() const = 0;
   // Closes the connections of users that are gone or changed. With no users left, nobody gets in.
   virtual void SetUsers(const std::vector<User>& users) = 0;
+  // Before SetUsers, if an empty list is to shut everybody out from the start.
+  virtual void RequireLogin() = 0;
 
   // Holds this part of `node_buffer_bytes` from now on. Large values may be told to wait.
   virtual void ScaleBuffers(double share, bool takes_large_values) = 0;

@@ -123,7 +123,7 @@ class NodeProcess {
     // First, so that health checks are answered while the node waits for etcd.
     co_await users_.Load();
     web_ = WebServer::Listen(io_, JoinAddress(ip_, node_.http_port), WebOptionsFor(), ClientTls());
-    SetUsers(users_.users());
+    ApplyUsers();
     scope_.Spawn(WatchUsers(config_.path, config_.clients.users,
                             std::bind_front(&UsersInForce::SetFile, &users_)));
     AwaitSignal();
@@ -150,7 +150,7 @@ class NodeProcess {
     clients_ = RespServer::Listen(io_, JoinAddress(ip_, node_.client_port), core_->logs(),
                                   std::move(client_options), ClientTls());
     clients_->Join(fellow_ports_.emplace(core_->cluster(), core_->server()), std::nullopt);
-    clients_->SetUsers(users_.users());
+    users_.ApplyTo(*clients_);
     branch_ports_.emplace(core_->logs(), core_->server(),
                           std::bind_front(&NodeProcess::ListenForBranch, this));
     web_->Attach(*core_, clients_->counters());
@@ -177,12 +177,10 @@ class NodeProcess {
     options.max_clients = limits_.branch_clients;
     options.node_buffer_bytes /= kMostBranches;
     options.max_unread_bytes = std::min(options.max_unread_bytes, options.node_buffer_bytes);
-    // A port that begins with no users lets anybody in.
-    if (!last_users_.empty()) options.users = last_users_;
     const Address address = branch.AddressBeside(JoinAddress(ip_, node_.client_port));
     auto server = RespServer::Listen(io_, address, logs, std::move(options), ClientTls());
     server->Join(fellow_ports_.value(), branch.number);
-    server->SetUsers(users_.users());
+    users_.ApplyTo(*server);
     return server;
   }
 
@@ -200,11 +198,10 @@ class NodeProcess {
     }
   }
 
-  void SetUsers(const std::vector<User>& users) {
-    if (!users.empty()) last_users_ = users;
-    web_->SetUsers(users);
+  void ApplyUsers() {
+    users_.ApplyTo(*web_);
     for (RespServer* server : Servers()) {
-      server->SetUsers(users);
+      users_.ApplyTo(*server);
     }
   }
 
@@ -235,7 +232,6 @@ class NodeProcess {
   const NodeConfig& node_;
   const std::string ip_;
   const ConnectionLimits limits_;
-  std::vector<User> last_users_;  // Since the start, the last that were not none.
   boost::asio::signal_set signals_;
   bool stopping_ = false;
   Signal stop_;
@@ -254,7 +250,8 @@ class NodeProcess {
   std::unique_ptr<RespServer> clients_;
   std::optional<BranchPorts> branch_ports_;
   std::unique_ptr<WebServer> web_;
-  UsersInForce users_{config_.clients.users, disk_, std::bind_front(&NodeProcess::SetUsers, this)};
+  UsersInForce users_{config_.clients.users, disk_,
+                      std::bind_front(&NodeProcess::ApplyUsers, this)};
   Scope scope_;
 };
 

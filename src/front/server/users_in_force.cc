@@ -20,15 +20,23 @@ Task<ObeyedUsers> Read(std::shared_ptr<Disk> disk) {
 }  // namespace
 
 UsersInForce::UsersInForce(std::vector<User> of_file, std::shared_ptr<Disk> disk, Apply apply)
-    : of_file_(std::move(of_file)),
-      disk_(std::move(disk)),
-      apply_(std::move(apply)),
-      users_(WithRecords(of_file_, {})) {}
+    : of_file_(std::move(of_file)), disk_(std::move(disk)), apply_(std::move(apply)) {
+  Compute();
+}
+
+bool UsersInForce::Compute() {
+  std::vector<User> users = WithRecords(of_file_, obeyed_.records);
+  const bool needs_login = needs_login_ || !users.empty() || !obeyed_.records.empty();
+  if (users == users_ && needs_login == needs_login_) return false;
+  users_ = std::move(users);
+  needs_login_ = needs_login;
+  return true;
+}
 
 Task<> UsersInForce::Load() {
   Result<ObeyedUsers> saved = co_await Try(Read(disk_));
   if (saved.ok()) obeyed_ = std::move(*saved);
-  users_ = WithRecords(of_file_, obeyed_.records);
+  Compute();
 }
 
 void UsersInForce::SetFile(std::vector<User> users) {
@@ -48,10 +56,8 @@ void UsersInForce::Follow(Core& core) {
 
 void UsersInForce::Update() {
   changed_.Notify();
-  std::vector<User> users = WithRecords(of_file_, obeyed_.records);
-  if (users == users_) return;
-  users_ = std::move(users);
-  apply_(users_);
+  if (!Compute()) return;
+  apply_();
   spdlog::info("loaded the changed users; there are {}", users_.size());
 }
 

@@ -10,12 +10,16 @@ namespace harbor {
 // A node's users: those of its file, overridden by those that its cluster has recorded.
 class UsersInForce {
  public:
-  using Apply = std::function<void(const std::vector<User>&)>;
+  using Apply = std::function<void()>;
 
   // Calls `apply` at each change.
   UsersInForce(std::vector<User> of_file, std::shared_ptr<Disk> disk, Apply apply);
 
-  const std::vector<User>& users() const { return users_; }
+  // Has a port obey them.
+  void ApplyTo(auto& port) const {
+    if (needs_login_) port.RequireLogin();
+    port.SetUsers(users_);
+  }
 
   // Takes the records that the node last saw, since etcd may be down.
   Task<> Load();
@@ -24,6 +28,8 @@ class UsersInForce {
   void Follow(Core& core);
 
  private:
+  // Yields whether anything has changed.
+  bool Compute();
   void Update();
   Task<> KeepFollowing();
   Task<> KeepSaving(ObeyedUsers saved);
@@ -33,6 +39,7 @@ class UsersInForce {
   const Apply apply_;
   ObeyedUsers obeyed_;
   std::vector<User> users_;
+  bool needs_login_ = false;  // There has been a user, or the cluster has recorded a removed one.
   Core* core_ = nullptr;
   Signal changed_;
   Scope scope_;

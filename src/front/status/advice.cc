@@ -507,6 +507,7 @@ std::vector<Advice> Advise(const Report& report) {
   AdviseOnRole(report, advice);
   advice.splice(advice.end(), AdviseOnWitness(report));
   advice.splice(advice.end(), AdviseOnUsers(report.users));
+  advice.splice(advice.end(), AdviseOnContests(report));
   AdviseOnStripes(report, advice);
   AdviseOnNodes(report, advice);
   AdviseOnPowerCuts(report, advice);

@@ -27,9 +27,11 @@ std::optional<WitnessReading> ReportWitness(const Survey& survey) {
     const Added<FenceStatus>& fence = reading.status.fence;
     if (!fence) continue;
     if (fence->lacks_lease) ++witness.nodes_without_lease;
+    witness.alone_ms = std::max(witness.alone_ms, fence->alone_ms);
     TakeWorse(fence->obstacle, witness.fenced, witness.reason);
     TakeWorse(fence->failover_obstacle, failover.ready, failover.reason);
   }
+  witness.confirms_again = settings.alone && settings.alone->is_ending;
   if (failover.policy.mode == Mode::kManual) failover = {failover.policy, false, "it is manual"};
   return witness;
 }
@@ -86,6 +88,15 @@ std::list<Advice> AdviseOnWitness(const Report& report) {
                          witness.heir),
              "Mend the way to either. If the standby was promoted, run `harbor rejoin` here. If "
              "both are gone, run `harbor witness remove --force`."}};
+  }
+  if (witness.alone_ms) {
+    return {{Severity::kWarning, "alone",
+             fmt::format("For {}, only this site has been sure to hold the writes of users that "
+                         "confirm when available{}.",
+                         SpanText(*witness.alone_ms),
+                         witness.confirms_again ? "; they wait for peers again" : ""),
+             "A disaster would lose them, and `harbor promote` needs --unfenced. Let every peer "
+             "catch up, or pause a third site that is down."}};
   }
   // A standby that is not the heir never fences, and a frozen cluster has other advice.
   const bool is_concerned = report.role == Role::kPrimary ||

@@ -168,7 +168,8 @@ Json ToJson(const WitnessReading& witness) {
           FIELD(witness, fenced),
           FIELD(witness, reason),
           FIELD(witness, nodes_without_lease),
-          FIELD(witness, failover)};
+          FIELD(witness, failover),
+          FIELD(witness, alone_ms)};
 }
 
 Json ToJson(const HistoryReport& history) {

@@ -13,6 +13,7 @@
 #include "front/status/advice.h"
 #include "front/status/cores_report.h"
 #include "front/status/fence_report.h"
+#include "front/status/user_advice.h"
 #include "node/branches/branch_shedding.h"
 
 namespace harbor {
@@ -507,6 +508,7 @@ Report BuildReport(const Survey& survey) {
   }
 
   report.witness = ReportWitness(survey);
+  report.contested_users = ContestedUsers(survey.view.settings);
   report.unaware_heir = UnawareHeirOf(survey.view.settings);
   for (const auto& [id, reading] : survey.readings) {
     if (reading.status.users) report.users = *reading.status.users;

@@ -181,6 +181,9 @@ struct WitnessReading {
   std::optional<std::string> reason;  // If not.
   size_t nodes_without_lease = 0;
   FailoverReading failover;
+  // Since users began to be answered alone, until the standby holds their writes.
+  std::optional<int64_t> alone_ms;
+  bool confirms_again = false;
 };
 
 enum class Severity : uint8_t { kCritical, kWarning, kNote };
@@ -214,6 +217,7 @@ struct Report {
   // ended.
   std::optional<std::string> unaware_heir;
   std::vector<UserComparison> users;
+  std::map<std::string, std::vector<std::string>> contested_users;  // With ContestedFields.
   StripeReport stripes;
   RepairReport repair;
   StorageReport storage;

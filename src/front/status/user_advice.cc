@@ -1,5 +1,6 @@
 #include "front/status/user_advice.h"
 
+#include "cluster/members/records/user_rules.h"
 #include "front/status/words.h"
 
 namespace harbor {
@@ -30,6 +31,29 @@ std::list<Advice> AdviseOnUsers(const std::vector<UserComparison>& sites) {
                        other.standby, ListText(other.differing)),
            kShare});
     }
+  }
+  return advice;
+}
+
+std::map<std::string, std::vector<std::string>> ContestedUsers(const Settings& settings) {
+  std::map<std::string, std::vector<std::string>> users;
+  for (const auto& [name, record] : UsersOf(settings)) {
+    if (auto fields = ContestedFields(record); !fields.empty()) users[name] = std::move(fields);
+  }
+  return users;
+}
+
+std::list<Advice> AdviseOnContests(const Report& report) {
+  std::list<Advice> advice;
+  for (const auto& [name, fields] : report.contested_users) {
+    advice.push_back(
+        {Severity::kWarning, "users",
+         fmt::format(
+             "Two sites changed the user {} while they were cut off, and disagree on its {}.", name,
+             ListText(fields)),
+         "A removal, the lower access, the stricter confirming and the latest primary's password "
+         "have "
+         "won. Run `harbor user set`, `add` or `remove` to say what you want."});
   }
   return advice;
 }

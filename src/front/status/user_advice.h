@@ -8,4 +8,7 @@ namespace harbor {
 
 std::list<Advice> AdviseOnUsers(const std::vector<UserComparison>& sites);
 
+std::map<std::string, std::vector<std::string>> ContestedUsers(const Settings& settings);
+std::list<Advice> AdviseOnContests(const Report& report);
+
 }  // namespace harbor

@@ -102,6 +102,8 @@ void AddNode(const Series& node, const NodeFigures& figures) {
   const FenceStatus fence = status.fence.value_or(FenceStatus{});
   node.Gauge("harbor_lease_lapsed", fence.lacks_lease,
              "Whether this node refuses commands for want of a lease.");
+  node.Gauge("harbor_alone_seconds", Seconds(fence.alone_ms).value_or(0),
+             "For how long a peer may have lacked the writes of users that were answered alone.");
   node.Gauge("harbor_fence_ready", fence.obstacle == "",
              "Whether this node is in charge, and finds that a promotion would fence the primary.");
   node.Gauge("harbor_failover_ready", fence.failover_obstacle == "",

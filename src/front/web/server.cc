@@ -50,6 +50,7 @@ class Server final : public WebServer {
     node_.emplace(core, clients, certificate_expiry_);
   }
   void SetUsers(const std::vector<User>& users) override { authenticator_.SetUsers(users); }
+  void RequireLogin() override { authenticator_.RequireLogin(); }
   uint16_t port() const override { return port_.port(); }
 
  private:

@@ -41,6 +41,8 @@ class WebServer {
   virtual void Attach(Core& core, const RespCounters& clients) = 0;
   // With no users left, nobody may look.
   virtual void SetUsers(const std::vector<User>& users) = 0;
+  // Before SetUsers, if an empty list is to shut everybody out from the start.
+  virtual void RequireLogin() = 0;
   virtual uint16_t port() const = 0;
 };
 

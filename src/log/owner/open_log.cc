@@ -1,5 +1,6 @@
 #include "log/owner/open_log.h"
 
+#include "cluster/members/records/alone_rules.h"
 #include "cluster/members/records/pact_rules.h"
 #include "log/format/landed_ends.h"
 #include "log/format/step_back.h"
@@ -159,6 +160,13 @@ class OpenLog::Served final : public ServedLog {
   bool KnowsFilterOf(std::string_view peer) const override { return FilterToldBy(peer) != nullptr; }
 
   bool MayLead(std::string_view peer) const override { return !network_.IsReceiver(peer); }
+
+  bool AnswersAlone() const override {
+    if (closed() || !settings().alone || open_log_->context.cluster.lease().presumed())
+      return false;
+    return harbor::AnswersAlone(settings(),
+                                [this](std::string_view peer) { return !MayLead(peer); });
+  }
 
   uint64_t LastReceiptFrom(std::string_view peer) const override {
     const auto found = last_receipts_.find(peer);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/fencing/alone_keeper.h"
 #include "node/fencing/failover_keeper.h"
 #include "node/fencing/heir_desk.h"
 #include "node/fencing/lease_keeper.h"
@@ -11,10 +12,11 @@ namespace harbor {
 // All that a node does for a witness. Without one it sends nothing and sets no timer.
 class Fencing {
  public:
-  Fencing(Cluster& cluster, RpcServer& server, PromoteUnattended promote)
+  Fencing(Cluster& cluster, RpcServer& server, LogRouter& logs, PromoteUnattended promote)
       : start_(cluster, server),
         lease_(cluster, server),
         pacts_(cluster, server),
+        alone_(cluster, server, logs, pacts_),
         failover_(cluster, std::move(promote)) {
     ServeAsHeir(server, cluster);
   }
@@ -29,6 +31,7 @@ class Fencing {
   StartCheck start_;
   LeaseKeeper lease_;
   PactKeeper pacts_;
+  AloneKeeper alone_;
   FailoverKeeper failover_;
 };
 

@@ -51,6 +51,9 @@ PactKeeper::PactKeeper(Cluster& cluster, RpcServer& server) : cluster_(cluster) 
 Added<FenceStatus> PactKeeper::status() const {
   if (!cluster_.settings().witness) return {};
   FenceStatus status{cluster_.lease().HasLapsed()};
+  if (const Added<TimeAlone>& alone = cluster_.settings().alone) {
+    status.alone_ms = std::max<int64_t>(cluster_.clock().Civil() - alone->began_ms, 1);
+  }
   if (charge_ && charge_->obstacle_is_of == RoleAndPactOf(cluster_.settings())) {
     status.obstacle = charge_->obstacle;
   }

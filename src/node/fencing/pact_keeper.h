@@ -16,6 +16,8 @@ class PactKeeper {
   PactKeeper(Cluster& cluster, RpcServer& server);
 
   Added<FenceStatus> status() const;
+  // As LeavePact.
+  Task<Empty> Leave();
 
  private:
   // When one party's answers last turned good or bad.
@@ -49,7 +51,6 @@ class PactKeeper {
   Task<> Make(Settings own, uint64_t witness_run);
   Task<> Arm(Settings own);
   Task<> End(Settings own, bool ask_witness, bool ask_heir);
-  Task<Empty> Leave();
   Task<> KeepEndingBrokenPact();
   Task<> EndBrokenPact(Settings own);
 

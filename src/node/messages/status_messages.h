@@ -69,7 +69,8 @@ struct FenceStatus {
   // Likewise, why a disaster would not be followed by a promotion now. Never set in manual mode.
   std::optional<std::string> failover_obstacle;
   uint64_t failovers_reported = 0;  // By this process, in the mode that only reports.
-  HARBOR_FIELDS(lacks_lease, obstacle, failover_obstacle, failovers_reported);
+  std::optional<int64_t> alone_ms;  // The age of Settings::alone.
+  HARBOR_FIELDS(lacks_lease, obstacle, failover_obstacle, failovers_reported, alone_ms);
 };
 
 struct NodeStatus {

@@ -4,6 +4,7 @@
 #include "mirror/sites/known_sites.h"
 #include "mirror/sites/reign_news.h"
 #include "mirror/wire/own_settings.h"
+#include "node/messages/log_messages.h"
 #include "node/requests/bound_settings.h"
 
 namespace harbor {
@@ -15,6 +16,15 @@ std::vector<Peer> SitesThatMayLead(Cluster& cluster) {
   std::vector<Peer> sites = KnownSites(cluster);
   std::erase_if(sites, [&](const Peer& site) { return cluster.network().IsReceiver(site.name); });
   return sites;
+}
+
+// The settings name every site but the one that feeds a standby in a chain.
+Task<bool> IsStranger(Cluster& cluster, std::string name) {
+  if (std::ranges::count(SitesThatMayLead(cluster), name, &Peer::name) > 0) co_return false;
+  if (!cluster.settings().TakesEntries()) co_return true;
+  const LogDescription log =
+      co_await cluster.Call(cluster.view().OwnerOf(LogId{}).node, DescribeLog{});
+  co_return log.origin.name != name;
 }
 
 Task<> Hear(Cluster& cluster, SiteUsers theirs) {
@@ -31,7 +41,7 @@ Task<> Hear(Cluster& cluster, SiteUsers theirs) {
 Task<SiteUsers> SwapWith(Cluster& cluster, Peer site, SwapUsers request) {
   SiteUsers theirs =
       co_await AskAnyNode(cluster, std::move(site), std::move(request), ShareUsers::kPatience);
-  std::ignore = co_await Try(Hear(cluster, theirs));
+  if (!theirs.is_to_stranger) std::ignore = co_await Try(Hear(cluster, theirs));
   co_return theirs;
 }
 
@@ -47,7 +57,7 @@ UserComparison Compare(const Settings& settings, const SiteUsers& own, const std
                        const SiteUsers& theirs) {
   UserComparison found{site, theirs.refusal, Unconfirmed(own.records, theirs.records)};
   const bool leads = settings.TakesWrites();
-  if (!leads && settings.leader != site) return found;
+  if (theirs.is_to_stranger || (!leads && settings.leader != site)) return found;
   found.standby = leads ? site : settings.name;
   const UserAccounts& at_standby = (leads ? theirs : own).of_file;
   for (const auto& [name, account] : (leads ? own : theirs).of_file) {
@@ -82,7 +92,8 @@ Added<std::vector<UserComparison>> UserKeeper::status() const {
   std::vector<UserComparison> all;
   for (const Peer& site : SitesThatMayLead(cluster_)) {
     const auto heard = heard_.find(site.name);
-    if (heard == heard_.end()) continue;
+    // The last site of a chain is a stranger to the first, and its changes go through the others.
+    if (heard == heard_.end() || heard->second.is_to_stranger) continue;
     all.push_back(Compare(cluster_.settings(), Own(), site.name, heard->second));
   }
   return all;
@@ -120,7 +131,7 @@ Task<UserKeeper::Answers> UserKeeper::SwapWithAll(bool awaits_log) {
   const std::vector<Peer> sites = SitesThatMayLead(cluster_);
   Gather<SiteUsers> swaps;
   for (size_t i = 0; i < sites.size(); ++i) {
-    swaps.Add(i, SwapWith(cluster_, sites[i], {Own(), awaits_log}));
+    swaps.Add(i, SwapWith(cluster_, sites[i], {Own(), awaits_log, cluster_.settings().name}));
   }
   Answers answers;
   while (auto swap = co_await swaps.Next()) {
@@ -130,6 +141,10 @@ Task<UserKeeper::Answers> UserKeeper::SwapWithAll(bool awaits_log) {
 }
 
 Task<SiteUsers> UserKeeper::Answer(SwapUsers request) {
+  if (co_await IsStranger(cluster_, request.name)) {
+    co_return {.refusal = fmt::format("it has no peer named {}", request.name),
+               .is_to_stranger = true};
+  }
   Result<> stored = co_await Try(Hear(cluster_, std::move(request.users)));
   if (!stored.ok() && !stored.Is(Fault::kRefused)) *stored;
   SiteUsers own = Own();

@@ -11,19 +11,24 @@ struct SiteUsers {
   // A primary that has been replaced must stop before it learns that a user no longer confirms.
   ReignNews news;
   UserRecords records;
-  UserAccounts of_file;  // With a digest in the place of each hash.
-  std::string refusal;   // In an answer: why it has not stored the caller's records.
-  HARBOR_FIELDS(news, records, of_file, refusal);
+  UserAccounts of_file;         // With a digest in the place of each hash.
+  std::string refusal;          // In an answer: why it has not stored the caller's records.
+  bool is_to_stranger = false;  // An answer with nothing but the refusal.
+  HARBOR_FIELDS(news, records, of_file, refusal, is_to_stranger);
 };
 
-// Both sides keep the later records. A peer that only receives is not called, and may not call.
+// Both sides merge the records. A peer that only receives is not called, and may not call. A site
+// that is no peer, as one that was removed, neither gets nor changes any.
 struct SwapUsers {
   static constexpr std::string_view kMethod = "mirror.swap_users";
   using Reply = SiteUsers;
 
   SiteUsers users;
   bool awaits_log = false;  // Answer with the records that `recover` would find.
-  HARBOR_FIELDS(users, awaits_log);
+  std::string name;         // Of the caller.
+
+  void CheckSender(const Signer& caller) const { caller.RequireSpeaksFor(name); }
+  HARBOR_FIELDS(users, awaits_log, name);
 };
 
 // Has a node swap with every other site that may lead, and await their logs.

@@ -269,7 +269,7 @@ TEST(Failover, ThatIsRefusedAfterItsGrantLeavesThePrimaryServing) {
     Automatic at;
     LoseTheLinkAndBrieflyTheWitness(at, lag);
     at.ExpectServes(IsStandby(at.dr) ? at.primary : at.dr);
-    if (lag == 7500ms) EXPECT_TRUE(IsStandby(at.dr));
+    if (lag == 7500ms) EXPECT_EQ(at.dr.view().settings.demotions, 1);
   }
 }
 
@@ -281,9 +281,9 @@ TEST(Failover, ThatIsRefusedAfterItsGrantLeavesThePactForAnOperator) {
   at.fabric().Cut("primary", "dr");
   at.RunFor(7500ms);
   at.Isolate("primary");
-  at.scenario.Await("the closing", [&] { return !IsStandby(at.dr); });
   at.RunFor(40s);
   ASSERT_TRUE(IsStandby(at.dr));
+  ASSERT_EQ(at.dr.view().settings.demotions, 1);
   at.Must(at.Promote(at.dr));
   EXPECT_EQ(at.witness.fenced_promotions(), 1);
 }

@@ -81,6 +81,55 @@ TEST(Users, APeerThatOnlyReceivesNeitherGetsNorChangesThem) {
   EXPECT_EQ(PasswordAt(at.dr), "secret");
 }
 
+TEST(Users, ANewPasswordAtOneSiteAndALowerAccessAtTheOtherBothStand) {
+  ThreeSites at;
+  const auto set = [&](Site& site, const UserAccount& account) {
+    Console console(site);
+    return at.scenario.Attempt(
+        ChangeUser(console, "app", [&](const UserRecords&) { return account; }));
+  };
+  ASSERT_TRUE(set(at.primary, {"leaked", 3}).ok());
+  at.fabric().Cut("primary", "dr");
+  ASSERT_TRUE(set(at.dr, {"leaked", 1}).ok());
+  ASSERT_TRUE(set(at.primary, {"new", 3}).ok());
+  at.fabric().Heal();
+  at.RunFor(10s);
+  for (Site* site : {&at.primary, &at.dr}) {
+    EXPECT_EQ(AccountsInForce({}, UsersOf(site->view().settings)).at("app"),
+              (UserAccount{"new", 1}));
+  }
+}
+
+TEST(Users, ARemovedPeerNeitherGetsNorChangesThem) {
+  ThreeSites at(Topology::kFanOut);
+  Site& far = at.scenario.site("far");
+  ASSERT_EQ(SetPassword(at.scenario, at.primary, "shared")->confirmed.size(), 2);
+  // It does not hear of its removal.
+  at.Isolate("far");
+  at.Must([&](Command& command) { return Finish(RemovePeer(command.Open(at.primary), "far")); });
+  EXPECT_EQ(SetPassword(at.scenario, at.primary, "secret")->confirmed, Names{"dr"});
+  at.fabric().Heal();
+  at.RunFor(10s);
+  EXPECT_EQ(PasswordAt(far), "shared");
+  Result<UserChanged> removed = SetPassword(at.scenario, far, kRemoved);
+  EXPECT_EQ(removed->confirmed, Names{});
+  EXPECT_EQ(removed->unconfirmed.at("primary"), "it has no peer named far");
+  at.RunFor(10s);
+  EXPECT_EQ(PasswordAt(at.primary), "secret");
+  EXPECT_EQ(PasswordAt(at.dr), "secret");
+}
+
+TEST(Users, PassAlongAChainBothWays) {
+  Scenario scenario(MakePlan(Topology::kChain));
+  AwaitMirrored(scenario, scenario.primary());
+  Site& far = scenario.site("far");
+  ASSERT_TRUE(SetPassword(scenario, scenario.primary(), "first").ok());
+  scenario.Await("the change at the end", [&] { return PasswordAt(far) == "first"; });
+  ASSERT_TRUE(SetPassword(scenario, far, "second").ok());
+  scenario.Await("the change at the head",
+                 [&] { return PasswordAt(scenario.primary()) == "second"; });
+}
+
 TEST(Users, ThoseOfTheFilesAreComparedAndNeverMerged) {
   ThreeSites at;
   const auto set_file = [](Site& site, const UserAccounts& accounts) {

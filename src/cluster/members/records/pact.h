@@ -23,4 +23,11 @@ struct BrokenPact {
   HARBOR_FIELDS(pact, witness);
 };
 
+// A time in which a primary answers some confirming users without a peer. See alone_rules.h.
+struct TimeAlone {
+  WallMs began_ms = 0;     // Only for operators.
+  bool is_ending = false;  // They confirm again, but a peer may lack what they wrote.
+  HARBOR_FIELDS(began_ms, is_ending);
+};
+
 }  // namespace harbor

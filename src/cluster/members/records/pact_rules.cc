@@ -28,6 +28,7 @@ Reign OwnReign(const Settings& primary) {
 std::string WhyNoPact(const Settings& primary) {
   if (!primary.witness) return "no witness is recorded";
   if (!primary.role.Is<roles::Primary>()) return fmt::format("{} takes no writes", primary.name);
+  if (primary.alone) return "its peers may lack writes that it has answered alone";
   const std::string& name = primary.witness->HeirOf(primary.name);
   const Peer* heir = FindHeir(primary);
   if (heir == nullptr) return fmt::format("its heir, {}, is not a peer", name);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/members/records/alone_rules.h"
 #include "cluster/members/records/pact_rules.h"
 
 namespace harbor {
@@ -58,6 +59,7 @@ void ChangeSettings(Settings& settings, const std::function<void(Settings&)>& ch
   HARBOR_CHECK(settings.data_key.value_or(KeyId{}) >= before.data_key.value_or(KeyId{}));
   if (!before.TakesEntries() && settings.TakesEntries()) ++settings.demotions;
   ReviewPact(before, settings);
+  ReviewAlone(before, settings);
   ReviewWhoIsAwaited(before, settings);
   if (Pack(settings) != Pack(before))
     settings.version = std::max(settings.version, before.version + 1);

@@ -59,6 +59,9 @@ struct Settings {
   // Nodes encrypt with it, and none joins without it. It never goes back. See
   // core/cipher/keyring.h.
   Added<KeyId> data_key;
+  // Only on a primary. See alone_rules.h for these two.
+  Added<TimeAlone> alone;
+  Added<std::vector<std::string>> aware_peers;  // They have stored that there is a witness.
 
   // Exactly one of these holds. Ask them, and do not compare roles.
   bool TakesWrites() const { return role.Is<roles::Primary>() || role.Is<roles::Branch>(); }
@@ -92,7 +95,8 @@ struct Settings {
         self.peers, cut_ms, self.demotions, self.followed, self.clock_steps_ms, self.primaries,
         self.kept, self.unseen, self.losses, state, self.leader, self.history, self.branches,
         self.level, self.awaited, self.reign_starts, self.renounced, self.peer_nodes, self.witness,
-        self.pact, self.ended_pact, self.broken_pact, self.users, self.data_key);
+        self.pact, self.ended_pact, self.broken_pact, self.users, self.data_key, self.alone,
+        self.aware_peers);
   }
 };
 

@@ -1,62 +1,200 @@
 #include "cluster/members/records/user_rules.h"
 
+#include <algorithm>
+#include <array>
+#include <ranges>
+
 #include "cluster/members/records/levels.h"
-#include "cluster/members/records/pact_rules.h"
 
 namespace harbor {
 namespace {
 
-// What a change adds to its record's count. Sites that cannot reach each other cannot tell whose
-// change came last, so the one that shuts a password out must win. Any change still adds something,
-// and so outranks all that its site knew of.
-constexpr uint64_t kRemovalWeight = uint64_t{1} << 40;
-constexpr uint64_t kPasswordWeight = uint64_t{1} << 24;
-constexpr uint64_t kPrimaryWeight = uint64_t{1} << 12;
+using Change = UserRecord::Change;
+using Field = UserRecord::Field;
 
-uint64_t WeightOf(const Settings& own, const std::optional<UserAccount>& before,
-                  const std::optional<UserAccount>& after) {
-  const uint64_t of_site = own.TakesWrites() ? kPrimaryWeight : 1;
-  if (!after) return kRemovalWeight + of_site;
-  const bool keeps_password = before && before->password_hash == after->password_hash;
-  return keeps_password ? of_site : kPasswordWeight + of_site;
+struct FieldRule {
+  std::string_view word;
+  Bytes (*get)(const UserAccount&);
+  void (*set)(UserAccount&, const Bytes&);
+  uint8_t (*caution)(const UserAccount&);  // Among rivals the highest wins.
+};
+
+uint8_t AllAlike(const UserAccount& /*account*/) { return 0; }
+uint8_t ByteOf(const Bytes& value) { return value.empty() ? 0 : static_cast<uint8_t>(value[0]); }
+uint8_t ConfirmingOf(const UserAccount& of) { return !of.confirms ? 0 : of.may_be_alone ? 1 : 2; }
+
+// In their stored order, so add rows at the end. The first says whether the user exists.
+constexpr size_t kExistence = 0;
+constexpr BytesView kRemoved = "-";
+constexpr auto kFields = std::to_array<FieldRule>({
+    {"removal", [](const UserAccount&) { return Bytes("+"); }, [](UserAccount&, const Bytes&) {},
+     AllAlike},
+    {"password", [](const UserAccount& of) { return of.password_hash; },
+     [](UserAccount& of, const Bytes& value) { of.password_hash = value; }, AllAlike},
+    {"access", [](const UserAccount& of) { return Bytes(1, static_cast<char>(of.access)); },
+     [](UserAccount& of, const Bytes& value) { of.access = ByteOf(value); },
+     [](const UserAccount& of) { return static_cast<uint8_t>(UINT8_MAX - of.access); }},
+    {"confirming",
+     [](const UserAccount& of) { return Bytes(1, static_cast<char>(ConfirmingOf(of))); },
+     [](UserAccount& of, const Bytes& value) {
+       of.confirms = ByteOf(value) > 0;
+       of.may_be_alone = ByteOf(value) == 1;
+     },
+     ConfirmingOf},
+    {"following", [](const UserAccount& of) { return Bytes(1, static_cast<char>(of.follows)); },
+     [](UserAccount& of, const Bytes& value) { of.follows = ByteOf(value) > 0; }, AllAlike},
+});
+
+// The first record of a file's user takes the fields that were not changed from that file. Those
+// give way to any change.
+constexpr uint64_t kIsChosen = uint64_t{1} << 63;
+constexpr int kCautionShift = 48;
+
+// Among equally cautious rivals, that of the later era wins, and then the primary's.
+uint64_t RankOf(const Settings& own, bool is_chosen, uint8_t caution) {
+  const uint64_t era = std::max(own.era, own.followed.era);
+  return (is_chosen ? kIsChosen : 0) | uint64_t{caution} << kCautionShift | era << 1 |
+         static_cast<uint64_t>(own.TakesWrites());
 }
 
-// A first primary follows no reign, while its standbys follow its own.
-Reign CurrentReign(const Settings& own) {
-  return own.TakesWrites() && own.followed.empty() ? OwnReign(own) : own.followed;
+bool IsChosen(const Change& change) { return (change.rank & kIsChosen) != 0; }
+
+// Null if no change stands.
+const Change* WinnerOf(const UserRecord& record, size_t field) {
+  if (field >= record.fields.size()) return nullptr;
+  const Change* best = nullptr;
+  for (const auto& [site, change] : record.fields[field]) {
+    if (!change.value) continue;
+    if (best == nullptr ||
+        std::tie(change.rank, change.value) > std::tie(best->rank, best->value)) {
+      best = &change;
+    }
+  }
+  return best;
 }
 
-auto RankOf(const UserRecord& record) {
-  return std::tuple(record.reign.Rank(), record.changes, record.id);
+std::optional<Bytes> InForce(const UserRecord& record, size_t field) {
+  const Change* winner = WinnerOf(record, field);
+  return winner != nullptr ? winner->value : std::nullopt;
+}
+
+void ReplaceAllBut(Field& field, const Change* kept) {
+  for (auto& [site, change] : field) {
+    if (&change != kept) change.value.reset();
+  }
+}
+
+// `recover` may drop a change that another site has heard, so its count is not used again.
+void Write(const Settings& own, Field& field, uint64_t rank, Bytes value) {
+  ReplaceAllBut(field, nullptr);
+  Change& change = field[own.id];
+  change = {std::max(change.count + 1, uint64_t{own.generation} << 32), rank, std::move(value)};
+}
+
+void RecordRemoval(const Settings& own, UserRecord& record) {
+  for (size_t i = kExistence + 1; i < record.fields.size(); ++i) {
+    ReplaceAllBut(record.fields[i], nullptr);
+  }
+  Field& existence = record.fields[kExistence];
+  if (InForce(record, kExistence) == kRemoved) {
+    return ReplaceAllBut(existence, WinnerOf(record, kExistence));
+  }
+  Write(own, existence, RankOf(own, true, UINT8_MAX), Bytes(kRemoved));
+}
+
+void RecordAccount(const Settings& own, UserRecord& record, const UserAccount& account,
+                   const std::optional<UserAccount>& of_file) {
+  const bool exists = AccountIn(record).has_value();
+  for (size_t i = 0; i < kFields.size(); ++i) {
+    const FieldRule& rule = kFields[i];
+    Bytes value = rule.get(account);
+    if (exists && InForce(record, i) == value) {
+      ReplaceAllBut(record.fields[i], WinnerOf(record, i));
+      continue;
+    }
+    const bool is_chosen = !of_file || rule.get(*of_file) != value;
+    Write(own, record.fields[i], RankOf(own, is_chosen, rule.caution(account)), std::move(value));
+  }
+}
+
+// Only a site that was put back uses a count twice.
+bool IsLater(const Change& one, const Change& other) {
+  const auto order = [](const Change& of) {
+    return std::tuple(of.count, !of.value, of.rank, of.value);
+  };
+  return order(one) > order(other);
 }
 
 }  // namespace
 
 UserRecords UsersOf(const Settings& settings) { return settings.users.value_or(UserRecords{}); }
 
-void RecordUser(Settings& own, const std::string& name, std::optional<UserAccount> account,
-                uint64_t id) {
+std::optional<UserAccount> AccountIn(const UserRecord& record) {
+  const std::optional<Bytes> existence = InForce(record, kExistence);
+  if (!existence || existence == kRemoved) return std::nullopt;
+  UserAccount account;
+  for (size_t i = 0; i < kFields.size(); ++i) {
+    if (const std::optional<Bytes> value = InForce(record, i)) kFields[i].set(account, *value);
+  }
+  return account;
+}
+
+void RecordUser(Settings& own, const std::string& name, const std::optional<UserAccount>& account,
+                const std::optional<UserAccount>& of_file) {
   RequireUsersMayChange(own);
   UserRecords records = UsersOf(own);
-  UserRecord& record = records[name];
+  const bool is_first = !records.contains(name);
   // A user of a file can always be removed.
-  if (record.changes == 0 && account && records.size() > kMostUserRecords) {
+  if (is_first && account && records.size() >= kMostUserRecords) {
     Fail(Fault::kRefused,
          "{} has recorded {} users, counting removed ones; use an earlier name again", own.name,
          kMostUserRecords);
   }
-  const Reign reign = CurrentReign(own);
-  if (reign.Rank() > record.reign.Rank()) record.reign = reign;
-  record.changes += WeightOf(own, record.account, account);
-  record.id = id;
-  record.account = std::move(account);
+  UserRecord& record = records[name];
+  record.fields.resize(std::max(record.fields.size(), kFields.size()));
+  account ? RecordAccount(own, record, *account, is_first ? of_file : std::nullopt)
+          : RecordRemoval(own, record);
   own.users = std::move(records);
+}
+
+bool StillHolds(const UserRecord& before, const UserRecord& made, const UserRecord& now) {
+  if (InForce(made, kExistence) != InForce(now, kExistence)) return false;
+  for (size_t i = 0; i < kFields.size(); ++i) {
+    const Change* change = WinnerOf(made, i);
+    const bool is_own =
+        change != nullptr && IsChosen(*change) && change->value != InForce(before, i);
+    if (is_own && change->value != InForce(now, i)) return false;
+  }
+  return true;
+}
+
+std::vector<std::string> ContestedFields(const UserRecord& record) {
+  const bool exists = AccountIn(record).has_value();
+  std::vector<std::string> words;
+  for (size_t i = 0; i < std::min(kFields.size(), record.fields.size()); ++i) {
+    const Change* winner = WinnerOf(record, i);
+    const auto has_lost = [&](const Change& change) {
+      if (!change.value) return false;
+      if (!exists) return IsChosen(change) && (i != kExistence || change.value != kRemoved);
+      return change.value != winner->value && IsChosen(change) == IsChosen(*winner);
+    };
+    if (std::ranges::none_of(std::views::values(record.fields[i]), has_lost)) continue;
+    if (!exists) return {std::string(kFields[kExistence].word)};
+    words.emplace_back(kFields[i].word);
+  }
+  return words;
 }
 
 void Merge(UserRecords& known, const UserRecords& heard) {
   for (const auto& [name, record] : heard) {
-    UserRecord& own = known.try_emplace(name, record).first->second;
-    if (RankOf(record) > RankOf(own)) own = record;
+    std::vector<Field>& fields = known[name].fields;
+    fields.resize(std::max(fields.size(), record.fields.size()));
+    for (size_t i = 0; i < record.fields.size(); ++i) {
+      for (const auto& [site, change] : record.fields[i]) {
+        Change& own = fields[i].try_emplace(site, change).first->second;
+        if (IsLater(change, own)) own = change;
+      }
+    }
   }
 }
 
@@ -70,7 +208,7 @@ void RequireUsersMayChange(const Settings& own) {
 UserAccounts AccountsInForce(UserAccounts of_file, const UserRecords& records) {
   for (const auto& [name, record] : records) {
     of_file.erase(name);
-    if (record.account) of_file[name] = *record.account;
+    if (std::optional<UserAccount> account = AccountIn(record)) of_file[name] = std::move(*account);
   }
   return of_file;
 }

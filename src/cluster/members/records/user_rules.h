@@ -5,9 +5,10 @@
 // `harbor user` records a change in one site's settings, and the sites merge their records. A
 // name's record overrides every node's file. The users of the files are compared, and never merged.
 //
-// The invariant: a name's record gives way only to one that was made in a later reign, or with more
-// changes behind it, or else beside it. So once every such site's logs hold a record, only a later
-// command changes that user, whichever site leads.
+// The invariant: a change of one field gives way only to a change of that field which knew of it,
+// or to a rival that is at least as cautious. Rivals are changes that did not know of each other.
+// A removal beats all its rivals, and a loser stays in the record until an operator has seen to it.
+// testkit/model/users.pml checks that.
 
 #include "cluster/members/records/settings.h"
 
@@ -21,10 +22,17 @@ constexpr size_t kMostUserRecords = 500;
 
 UserRecords UsersOf(const Settings& settings);
 
-// Records a change, or without an account a removal. Throws kRefused.
-void RecordUser(Settings& own, const std::string& name, std::optional<UserAccount> account,
-                uint64_t id);
-// Keeps the later record of each name.
+// Empty after a removal.
+std::optional<UserAccount> AccountIn(const UserRecord& record);
+
+// Records the fields that differ, or without an account a removal, and drops the rivals that have
+// lost. `of_file` is what this site's file has under that name. Throws kRefused.
+void RecordUser(Settings& own, const std::string& name, const std::optional<UserAccount>& account,
+                const std::optional<UserAccount>& of_file = {});
+// Whether all that RecordUser changed, in making `made` of `before`, is still so `now`.
+bool StillHolds(const UserRecord& before, const UserRecord& made, const UserRecord& now);
+// Words for the fields in which a rival has lost, such as "password".
+std::vector<std::string> ContestedFields(const UserRecord& record);
 void Merge(UserRecords& known, const UserRecords& heard);
 // Throws kRefused if the cluster cannot store users now.
 void RequireUsersMayChange(const Settings& own);

@@ -6,6 +6,9 @@ namespace harbor {
 namespace {
 
 constexpr ClusterId kFounder{7};
+const UserAccount kOfFile{"leaked", 2};
+
+using Words = std::vector<std::string>;
 
 Settings InEra(uint64_t era) {
   return {.id = kFounder, .followed = {kFounder, era}, .level = FormatLevel::kContinuity};
@@ -24,35 +27,36 @@ std::string PasswordAfterMerging(const Settings& one, const Settings& other) {
 TEST(UserRules, ARecordOverridesTheFileAndALaterOneOverridesThat) {
   Settings primary = InEra(1);
   EXPECT_EQ(PasswordAfterMerging(primary, primary), "of the file");
-  RecordUser(primary, "app", UserAccount{"first"}, 9);
+  RecordUser(primary, "app", UserAccount{"first"});
   Settings standby = primary;
-  RecordUser(standby, "app", std::nullopt, 1);
+  RecordUser(standby, "app", std::nullopt);
   EXPECT_EQ(PasswordAfterMerging(primary, standby), "removed");
 }
 
 TEST(UserRules, ANewPrimaryOverridesAllThatTheOldOneChangedUnheard) {
   Settings old = InEra(1);
   Settings promoted = InEra(2);
+  promoted.id = ClusterId{8};
   for (const char* password : {"one", "two", "three"}) {
-    RecordUser(old, "app", UserAccount{password}, 9);
+    RecordUser(old, "app", UserAccount{password});
   }
-  RecordUser(promoted, "app", std::nullopt, 1);
+  RecordUser(promoted, "app", std::nullopt);
   EXPECT_EQ(PasswordAfterMerging(old, promoted), "removed");
 
   old.users = promoted.users;
-  RecordUser(old, "app", UserAccount{"knowing of that"}, 1);
+  RecordUser(old, "app", UserAccount{"knowing of that"});
   EXPECT_EQ(PasswordAfterMerging(old, promoted), "knowing of that");
 }
 
-// A first primary, which follows no reign, and its standby, whose ids are the parameter.
+// A first primary, which follows no reign, and its standby, whose id is the parameter.
 class UserRulesInACut : public testing::TestWithParam<uint64_t> {
  protected:
   void Share(const std::string& password) {
     Record(primary_, UserAccount{password});
     standby_.users = primary_.users;
   }
-  void Record(Settings& site, std::optional<UserAccount> account) {
-    RecordUser(site, "app", std::move(account), &site == &primary_ ? 5 : GetParam());
+  static void Record(Settings& site, const std::optional<UserAccount>& account) {
+    RecordUser(site, "app", account, kOfFile);
   }
   void ChangeOnlyFlags(Settings& site) {
     for (const bool confirms : {true, false, true}) {
@@ -60,10 +64,16 @@ class UserRulesInACut : public testing::TestWithParam<uint64_t> {
     }
   }
   std::string Healed() const { return PasswordAfterMerging(primary_, standby_); }
+  UserRecord Merged() const {
+    UserRecords all = UsersOf(primary_);
+    Merge(all, UsersOf(standby_));
+    EXPECT_NE(Healed(), "");
+    return all.at("app");
+  }
 
   Settings primary_{
       .id = kFounder, .role = Role::kPrimary, .era = 1, .level = FormatLevel::kContinuity};
-  Settings standby_{.id = ClusterId{8},
+  Settings standby_{.id = ClusterId{GetParam()},
                     .role = Role::kStandby,
                     .followed = {kFounder, 1},
                     .level = FormatLevel::kContinuity};
@@ -98,7 +108,63 @@ TEST_P(UserRulesInACut, NewPasswordsUndoNoRemovalUntilItIsKnown) {
 }
 
 TEST_P(UserRulesInACut, ThePrimaryWinsAmongEqualChanges) {
-  ChangeOnlyFlags(standby_);  // Of a user of the file, whose first record counts as a password.
+  ChangeOnlyFlags(standby_);
+  Record(primary_, UserAccount{"new"});
+  EXPECT_EQ(Healed(), "new");
+}
+
+TEST_P(UserRulesInACut, ChangesOfDifferentFieldsAllStand) {
+  Record(primary_, kOfFile);
+  standby_.users = primary_.users;
+  Record(standby_, UserAccount{"leaked", 1});
+  Record(primary_, UserAccount{"new", 2, true});
+  EXPECT_EQ(AccountIn(Merged()), (UserAccount{"new", 1, true}));
+  EXPECT_EQ(ContestedFields(Merged()), Words{});
+}
+
+TEST_P(UserRulesInACut, WhatAFirstRecordTakesFromTheFileUndoesNothing) {
+  Record(standby_, UserAccount{"new", 3});
+  Record(primary_, UserAccount{"leaked", 2, true});
+  EXPECT_EQ(AccountIn(Merged()), (UserAccount{"new", 3, true}));
+  EXPECT_EQ(ContestedFields(Merged()), Words{});
+}
+
+TEST_P(UserRulesInACut, TheCautiousRivalWinsAndTheOtherIsNamedUntilTheNextCommand) {
+  Record(primary_, kOfFile);
+  standby_.users = primary_.users;
+  Record(standby_, UserAccount{"second", 1, true});
+  Record(primary_, UserAccount{"first", 1});
+  Record(primary_, UserAccount{"first", 3, true, false, true});
+  const UserRecord made = UsersOf(primary_).at("app");
+  const UserRecord merged = Merged();
+  EXPECT_EQ(AccountIn(merged), (UserAccount{"first", 1, true}));
+  EXPECT_EQ(ContestedFields(merged), (Words{"password", "access", "confirming"}));
+  EXPECT_FALSE(StillHolds({}, made, merged));
+
+  primary_.users = UserRecords{{"app", merged}};
+  Record(primary_, UserAccount{"first", 3, true});
+  EXPECT_EQ(AccountIn(Merged()), (UserAccount{"first", 3, true}));
+  EXPECT_EQ(ContestedFields(Merged()), Words{});
+}
+
+TEST_P(UserRulesInACut, ANewPrimarysChangeUndoesNoRemovalThatItHasNotHeardOf) {
+  Share("leaked");
+  Record(primary_, std::nullopt);
+  EXPECT_EQ(ContestedFields(Merged()), Words{});
+  standby_.role = Role::kPrimary;
+  standby_.followed.era = standby_.era = 2;
+  Record(standby_, UserAccount{"leaked", 0, true});
+  EXPECT_EQ(Healed(), "removed");
+  EXPECT_EQ(ContestedFields(Merged()), Words{"removal"});
+}
+
+TEST_P(UserRulesInACut, AChangeAfterARecoveryReplacesOneThatItForgot) {
+  Share("leaked");
+  const auto bound = primary_.users;
+  Record(primary_, UserAccount{"forgotten"});
+  Record(primary_, UserAccount{"forgotten too"});
+  standby_.users = std::exchange(primary_.users, bound);
+  ++primary_.generation;
   Record(primary_, UserAccount{"new"});
   EXPECT_EQ(Healed(), "new");
 }
@@ -108,25 +174,25 @@ INSTANTIATE_TEST_SUITE_P(WhicheverIdIsGreater, UserRulesInACut, testing::Values(
 TEST(UserRules, NothingIsRecordedBelowLevelFourOrWhileFrozenOrBeyondTheLimit) {
   Settings below = InEra(1);
   below.level = FormatLevel::kSafeguards;
-  EXPECT_THROW(RecordUser(below, "app", UserAccount{}, 1), Error);
+  EXPECT_THROW(RecordUser(below, "app", UserAccount{}), Error);
   Settings deposed = InEra(1);
   deposed.role = Role::kDeposed;
-  EXPECT_THROW(RecordUser(deposed, "app", UserAccount{}, 1), Error);
+  EXPECT_THROW(RecordUser(deposed, "app", UserAccount{}), Error);
 
   Settings full = InEra(1);
   for (size_t i = 0; i < kMostUserRecords; ++i) {
-    RecordUser(full, std::to_string(i), UserAccount{}, 1);
+    RecordUser(full, std::to_string(i), UserAccount{});
   }
-  EXPECT_THROW(RecordUser(full, "app", UserAccount{}, 1), Error);
-  RecordUser(full, "0", UserAccount{"new"}, 1);
-  RecordUser(full, "app", std::nullopt, 1);
+  EXPECT_THROW(RecordUser(full, "app", UserAccount{}), Error);
+  RecordUser(full, "0", UserAccount{"new"});
+  RecordUser(full, "app", std::nullopt);
 }
 
 TEST(UserRules, ANodeGoesBackOnlyWithARecovery) {
   Settings backup = InEra(1);
-  RecordUser(backup, "app", UserAccount{"leaked"}, 1);
+  RecordUser(backup, "app", UserAccount{"leaked"});
   Settings latest = backup;
-  RecordUser(latest, "app", std::nullopt, 1);
+  RecordUser(latest, "app", std::nullopt);
   ObeyedUsers obeyed;
   obeyed.Follow(latest);
   obeyed.Follow(backup);

@@ -20,6 +20,8 @@ class Authenticator {
 
   // Throws kInvalid for a malformed hash. Once there has been a user, a login stays required.
   void SetUsers(std::vector<User> users);
+  // Even if there has been no user.
+  void RequireLogin() { required_ = true; }
 
   const std::vector<User>& users() const { return users_; }
   bool required() const { return required_; }

@@ -17,6 +17,8 @@ struct User {
   bool confirms = false;
   // A site that is not the primary sends it there.
   bool follows = false;
+  // It confirms, but is answered without a peer while its site is alone.
+  bool may_be_alone = false;
 
   bool operator==(const User&) const = default;
 };

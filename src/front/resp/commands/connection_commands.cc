@@ -53,6 +53,7 @@ Task<> LogIn(Client& client, BytesView name, BytesView password) {
   client.user = user->name;
   client.access = user->access;
   client.confirms = user->confirms;
+  client.may_be_alone = user->may_be_alone;
   client.follows = user->follows;
 }
 

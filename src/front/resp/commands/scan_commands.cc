@@ -187,6 +187,13 @@ Task<std::vector<LogId>> LogsToScan(const Node& node) {
   co_return logs;
 }
 
+GetKeyPage PageRequestOf(const Client& client, LogId log, const ScanOptions& options,
+                         const Bytes& from) {
+  GetKeyPage request{log, options, from, client.service().confirms, client.follows};
+  if (client.may_be_alone) request.may_be_alone = true;
+  return request;
+}
+
 // Nothing if the log has left that node, or the node is out of reach.
 Task<std::optional<KeyPage>> AskOwner(const Node& node, GetKeyPage request) {
   const LogId log = request.log;
@@ -221,8 +228,7 @@ Task<KeyPage> ReadPageAtAnyOwner(Client& client, LogId log, const ScanOptions& o
       } catch (const Rejection& rejection) {
         if (!rejection.redirects() && client.RouteOf(log).elsewhere == nullptr) throw;
       }
-    } else if (auto page = co_await AskOwner(
-                   node, {log, options, from, client.service().confirms, client.follows})) {
+    } else if (auto page = co_await AskOwner(node, PageRequestOf(client, log, options, from))) {
       co_return std::move(*page);
     }
     give_up = std::min(give_up, node.EndOfHold(log, client.follows));

@@ -28,11 +28,12 @@ bool MustHold(const ServedLog& log, std::string_view peer, Position position) {
 
 }  // namespace
 
-Keepers::Keepers(const ServedLog& log) {
+Keepers::Keepers(const ServedLog& log, bool counts_own) {
   for (const Peer& peer : log.settings().peers) {
     if (copies_.size() == kMostPeers) break;
     copies_.push_back({peer.name, log.FilterAt(peer), WidestFilterOf(log, peer)});
   }
+  if (counts_own && copies_.size() < kMostPeers) copies_.push_back({log.settings().name});
 }
 
 Keepers::Set Keepers::all() const { return ~(~Set() << copies_.size()); }

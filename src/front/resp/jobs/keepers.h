@@ -31,7 +31,8 @@ class Keepers {
     }
   };
 
-  explicit Keepers(const ServedLog& log);
+  // With `counts_own`, the log's own site is one of them, though it gives no receipts.
+  explicit Keepers(const ServedLog& log, bool counts_own = false);
 
   Set all() const;
   Need OfKey(BytesView key) const;

@@ -9,8 +9,8 @@ namespace {
 using LogWork = std::function<Task<>(std::shared_ptr<ServedLog>)>;
 
 Task<> RunToBeConfirmed(Client& client, std::shared_ptr<ServedLog> log, const LogWork& work) {
-  client.shown.push_back(
-      co_await Shown::By([&] { return work(log); }, log, client.node.options.confirm_timeout));
+  client.shown.push_back(co_await Shown::By(
+      [&] { return work(log); }, log, client.node.options.confirm_timeout, client.may_be_alone));
 }
 
 }  // namespace
@@ -20,6 +20,7 @@ void Client::Reset() {
   user = "default";
   access = node.authenticator.required() ? Access::kNone : Access::kAdmin;
   confirms = false;
+  may_be_alone = false;
   follows = false;
   wants_positions = false;
   name.clear();

@@ -50,6 +50,7 @@ struct Client {
   std::string user;
   Access access = Access::kNone;
   bool confirms = false;
+  bool may_be_alone = false;
   bool follows = false;
   bool wants_positions = false;
   // By the command that runs by itself now, whose reply is held for them.
@@ -79,7 +80,7 @@ struct Client {
   // A branch has no peer, and an application must run there unchanged. So its commit is enough.
   Service service() const {
     return {confirms && node.branch() == nullptr, follows, access < Access::kReadWrite,
-            wants_positions};
+            wants_positions, may_be_alone};
   }
   // It follows the primary, which is not this cluster.
   bool BelongsElsewhere() const { return follows && !KeepsFollowers(node.view().settings); }

@@ -13,6 +13,8 @@
 //
 // Every other peer that is awaited, and may keep any of those keys, holds that entry too, or is
 // being seeded and cannot be promoted without it. See cluster/members/records/awaited.h.
+//
+// A user that `may_be_alone` needs none of that while its log answers alone. See alone_rules.h.
 
 #include "front/resp/jobs/keepers.h"
 #include "front/resp/session/node.h"
@@ -24,7 +26,7 @@ constexpr std::string_view kUnconfirmed =
     "UNCONFIRMED no peer has confirmed this command; it may or may not have taken effect";
 
 // The error for a confirming user if this log can confirm nothing, or else empty.
-std::string WhyNothingIsConfirmed(const ServedLog& log);
+std::string WhyNothingIsConfirmed(const ServedLog& log, bool may_be_alone);
 
 using Receipts = Keepers::Receipts;
 
@@ -32,7 +34,7 @@ using Receipts = Keepers::Receipts;
 class Confirmation {
  public:
   // To be made before the log gets the job.
-  explicit Confirmation(std::shared_ptr<ServedLog> log);
+  Confirmation(std::shared_ptr<ServedLog> log, bool may_be_alone);
 
   const std::shared_ptr<const Keepers>& keepers() const { return keepers_; }
 
@@ -46,7 +48,11 @@ class Confirmation {
   std::string ErrorFor(const Keepers::Need& need, const Receipts& receipts) const;
 
  private:
+  bool IsAlone() const { return may_be_alone_ && log_->AnswersAlone(); }
+
   std::shared_ptr<ServedLog> log_;
+  bool may_be_alone_;
+  bool was_alone_ = false;  // When the job had finished.
   std::shared_ptr<const Keepers> keepers_;
   Tenure tenure_;
   Position goal_;
@@ -62,7 +68,7 @@ struct Shown {
   // Runs `work`, whose reply may name any of the log's keys. Throws a Rejection if no peer could
   // confirm that.
   static Task<Shown> By(std::function<Task<>()> work, std::shared_ptr<ServedLog> log,
-                        Duration timeout);
+                        Duration timeout, bool may_be_alone);
   // Yields the error that replaces the reply, or an empty text once it is confirmed.
   Task<std::string> AwaitError() const;
 };

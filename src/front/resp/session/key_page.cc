@@ -60,7 +60,8 @@ Task<KeyPage> AnswerKeyPage(Node& node, GetKeyPage request) {
     co_return page;
   }
   try {
-    const Shown shown = co_await Shown::By(read, log, node.options.confirm_timeout);
+    const Shown shown = co_await Shown::By(read, log, node.options.confirm_timeout,
+                                           request.may_be_alone.value_or(false));
     const std::string error = co_await shown.AwaitError();
     if (error.empty()) co_return page;
     ++node.counters.unconfirmed;

@@ -55,7 +55,8 @@ struct GetKeyPage {
   bool confirms = false;  // These two are as in Service.
   bool follows = false;
   std::optional<uint32_t> branch;
-  HARBOR_FIELDS(log, options, from, confirms, follows, branch);
+  Added<bool> may_be_alone;
+  HARBOR_FIELDS(log, options, from, confirms, follows, branch, may_be_alone);
 };
 
 Task<KeyPage> AnswerKeyPage(Node& node, GetKeyPage request);

@@ -272,7 +272,8 @@ bool LogQueue::LaunchFirst() {
     work.waited_for_read = flying_.front().reading;
     return false;
   }
-  if (const std::string why = work.service.confirms ? WhyNothingIsConfirmed(*served_) : "";
+  if (const std::string why =
+          work.service.confirms ? WhyNothingIsConfirmed(*served_, work.service.may_be_alone) : "";
       !why.empty()) {
     if (!flying_.empty()) return false;
     AnswerAll(work, [&](uint16_t) { return why; });
@@ -331,7 +332,7 @@ void LogQueue::Send(Work& work) {
   }
   std::optional<Confirmation> confirmation;
   if (work.service.confirms) {
-    plan.keepers = confirmation.emplace(served_).keepers();
+    plan.keepers = confirmation.emplace(served_, work.service.may_be_alone).keepers();
     if (reading) confirmation->AskForEntry();
   }
   auto job = std::make_shared<RequestJob>(std::move(plan), node_.jobs, halt_);

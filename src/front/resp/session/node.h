@@ -32,6 +32,7 @@ struct Service {
   bool follows = false;
   bool only_reads = false;
   bool tells_positions = false;  // The connection's choice, and not the user's.
+  bool may_be_alone = false;
 
   bool operator==(const Service&) const = default;
 };
