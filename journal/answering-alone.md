@@ -20,6 +20,15 @@ A reply that was given alone survives every promotion that a confirmed one survi
 | What if the heir renews leases, but takes no entries? | After 10 s the primary ends the pact, if it has such a user. | Otherwise a standby with full disks would stop payments. The price is no automatic failover while DR lags by over 2 s. |
 | Does a read still commit an empty entry? | No. | The entry proves that the peer is still a standby. Alone, the usual proof of ownership is all there is to have. |
 
+## Results
+
+| What | Result | How |
+| --- | --- | --- |
+| From killing every process of the primary until such a user paid at DR | 10.6 s | Real processes, 4 + 16 nodes, once, on a machine with a load of about 60 |
+| From a cut link, or an heir that takes no entries, until the time begins | Under 15 s | The simulator |
+
+With the time dropped before the standby had the writes, `Alone.AnHeirThatRenewsLeasesButLacksTheWrites…` failed.
+
 ## Not done
 
 - After a promotion with `--unfenced`, the old primary may have removed its witness unheard. So the new one is not alone until that has answered or is removed.

@@ -43,6 +43,7 @@ The model holds with the policy (4.9 million states) and with a broken pact (3.2
 The simulator's judge measures each failover's loss from what the old primary acknowledged, and knows nothing of the heir's estimate.
 
 One random seed in nine now has a witness, and all 160 of the first passed. Half of them tell the usual story on leases. The others cut the primary off amid all other faults, and 15 of the first 24 of those failed over.
+The usual stories now have the judge of the fence too. With the lease taken out, seeds 223, 250 and 781 failed.
 
 **The run in which node-redis hung.** The heir had promoted itself after 8 s. The primary's nodes had not died quite at once, and one had marked another down.
 A refresh of that library's slot map waits for a connection to each node that is new to it, with the manual's strategy for ever, and no second refresh starts meanwhile.
