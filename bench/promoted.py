@@ -41,6 +41,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--nodes-a-machine", type=int, default=2)
     add("--logs", type=int, default=32)
     add("--rate", type=int, default=160_000, help="requests a second in all (%(default)s)")
+    add("--read-percent", type=int, default=10, help="beside those (%(default)s)")
     add("--loads", type=float, nargs="+", default=[1], help="relative rates of classes of logs")
     add("--accounts", type=int, default=20_000, help="in each log, at least (%(default)s)")
     add("--profile-bytes", type=int, default=500,
@@ -99,7 +100,8 @@ class Trial:
                 "--start-at", f"{start:.3f}", "--seconds", seconds, "--record", record,
                 "--rate", round(self.options.rate * loads[number] * len(loads) / sum(loads)),
                 "--by-node", "--burst-ms", 5, "--lag", "none", "--txn-percent", TXN_PERCENT,
-                "--drain-seconds", 60, "--timeout-seconds", 60, *flags)
+                "--read-percent", self.options.read_percent, "--drain-seconds", 60,
+                "--timeout-seconds", 60, *flags)
             return record
 
         return list(self.pool.map(offer_class, range(len(loads))))
@@ -150,6 +152,7 @@ class Trial:
             for machine, share in zip(whole + [slow], shares + [200 * used[-1] / options.seconds
                                                                 / len(slow.cores)])))
         print(f"write p50 {run['write_ms']['p50']:.0f} p99 {run['write_ms']['p99']:.0f} ms;",
+              f"read p99 {run['read_ms']['p99']:.0f};" if options.read_percent else "",
               f"busiest over mean {max(shares) / mean:.2f};",
               f"{1e6 * sum(used) / options.seconds / options.rate:.1f} us a request;",
               f"moves {settling} then {later}; shunned {self.count_in_logs('is shunned')}")

@@ -32,6 +32,13 @@ def figures_of(script, tmp_path, ports, *arguments):
     return json.loads((tmp_path / "out.json").read_text())
 
 
+def test_costs_counts_the_calls_of_both_sites(ports):
+    output = finish(python("bench/costs.py", *PROGRAMS, "--nodes", 4, "--logs", 2, "--rate", 1000,
+                           "--accounts", 2000, "--settle-seconds", 1, "--seconds", 1,
+                           "--base-port", ports.base))
+    assert re.findall(r"(?m)^(\w+): [\d.]+ .* blocks.append \d+", output) == ["primary", "dr"]
+
+
 def test_depth_pays_on_the_primary_and_on_the_promoted_dr(tmp_path, ports):
     rows = figures_of("depth", tmp_path, ports, "ledger", "promoted", "--keys", 20_000,
                       "--memory-mib", 64, "--times-cache", 0.1)
