@@ -8,6 +8,9 @@ namespace {
 
 constexpr Duration kRetryPause = 10s;
 constexpr Duration kLongestSteadyGap = 20ms;
+constexpr Duration kLongestCountedTime = 100ms;
+constexpr Duration kLongestPatience = 120ms;
+constexpr Duration kSlowRound = 3ms;
 
 }  // namespace
 
@@ -29,6 +32,22 @@ Task<> OwnershipProof::ProveAfter(uint64_t moment, Instant ask_at) {
   HARBOR_CHECK(IsProvedAfter(moment));
 }
 
+// A commit that is under way must end, and then the next. One more is allowed for their spread.
+Instant OwnershipProof::EndOfPatience() const {
+  const Instant now = Now();
+  const Duration patience = std::min(kLongestSteadyGap + 3 * whole_commit_time_, kLongestPatience);
+  if (now < last_commit_ended_ + patience) return now + patience;
+  return now < patient_reads_until_ ? now + kLongestSteadyGap : now;
+}
+
+bool OwnershipProof::RoundsAreSlow() const { return round_time_ >= kSlowRound; }
+
+bool OwnershipProof::RoundsAreDear() const {
+  const bool is_committing = Now() < last_commit_ended_ + kLongestSteadyGap + whole_commit_time_;
+  return writer_ != nullptr && is_committing && RoundsAreSlow() &&
+         round_time_ * std::ssize(writer_->open().holders) >= 2 * whole_commit_time_;
+}
+
 void OwnershipProof::NoteProof(uint64_t began) {
   proved_at_ = std::max(proved_at_, began);
   proved_.Notify();
@@ -39,6 +58,10 @@ void OwnershipProof::NoteCommit(uint64_t began, Duration took) {
   const Duration gap = Now() - took - std::exchange(last_commit_began_, Now() - took);
   commit_gap_ += (std::min(gap, 2 * kLongestSteadyGap) - commit_gap_) / 8;
   commit_time_ += (std::min(took, kLongestSteadyGap) - commit_time_) / 8;
+  whole_commit_time_ += (std::min(took, kLongestCountedTime) - whole_commit_time_) / 8;
+  last_commit_ended_ = Now();
+  // So that a round is timed again now and then.
+  round_time_ -= round_time_ / 128;
 }
 
 bool OwnershipProof::ExpectsCommitBy(Instant time) const {
@@ -61,7 +84,9 @@ Task<> OwnershipProof::ProveAfterEtcdRestarts() {
 Task<> OwnershipProof::ProveOnce() {
   EtcdRuns::Runs runs = context_.cluster.etcd_runs().known();
   const uint64_t began = NextMoment();
+  const Instant began_at = Now();
   const Result<> proof = co_await Try(Round());
+  round_time_ += (std::min(Now() - began_at, kLongestCountedTime) - round_time_) / 8;
   if (proof.ok()) {
     NoteProof(began);
     proved_under_ = std::move(runs);

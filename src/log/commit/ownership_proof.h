@@ -31,9 +31,14 @@ class OwnershipProof {
   void NoteCommit(uint64_t began, Duration took);
   // Whether such commits come steadily, and the next is likely to have ended by then.
   bool ExpectsCommitBy(Instant time) const;
+  // When the next proof is overdue, if commits or patient reads keep making them. Otherwise now.
+  Instant EndOfPatience() const;
+  // Whether the nodes are busy, or their packets costly. Otherwise a round is worth its calls.
+  bool RoundsAreSlow() const;
+  // Whether a round then saves a read so little, for its calls, that it had better await a commit.
+  bool RoundsAreDear() const;
   // While such reads come, each of their ticks has a proof.
   void NotePatientRead() { patient_reads_until_ = Now() + 20ms; }
-  bool HasPatientReads() const { return Now() < patient_reads_until_; }
 
  private:
   void NoteProof(uint64_t began);
@@ -53,6 +58,9 @@ class OwnershipProof {
   Instant last_commit_began_{};
   Duration commit_gap_;  // Both are averages of late.
   Duration commit_time_{};
+  Duration whole_commit_time_{};  // As that, but slow commits count in full.
+  Duration round_time_{};
+  Instant last_commit_ended_{};
   Instant patient_reads_until_{};
   SharedRounds rounds_;
   Scope scope_;

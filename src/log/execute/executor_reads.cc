@@ -18,6 +18,13 @@ Error ExpiryIsNotCommitted() {
   return {Fault::kUnavailable, "a key's expiry cannot be committed while writing is paused"};
 }
 
+// Until then a commit may prove the read.
+Instant WhenToAskHolders(const OwnershipProof& proof, const Job& read) {
+  if (read.is_open_loop && proof.RoundsAreDear()) return proof.EndOfPatience();
+  const Instant soon = Now() + kLongestWaitForCommit;
+  return read.is_patient && proof.ExpectsCommitBy(soon) ? soon : Now();
+}
+
 }  // namespace
 
 // A standby has only its entries. A primary that cannot write still shows no key past its deadline.
@@ -70,9 +77,9 @@ Task<std::optional<Position>> Executor::ReadIn(Credit& line, std::shared_ptr<Job
   const WallMs next_entry_ms = uncommitted_.empty() ? clock_ms : uncommitted_.front();
   // If a commit is to be the proof, the job runs meanwhile. Nothing of it is shown before.
   const uint64_t arrived = proof_.NextMoment();
-  const Instant ask_at = Now() + kLongestWaitForCommit;
+  const Instant ask_at = WhenToAskHolders(proof_, *job);
   if (job->is_patient) proof_.NotePatientRead();
-  if (!job->is_patient || !proof_.ExpectsCommitBy(ask_at)) co_await proof_.Prove();
+  if (ask_at <= Now()) co_await proof_.Prove();
   // A read may take a thread. Logs have their own lines, so one that cannot read holds up no other.
   line.SetLimit(std::max(kLeastReadsAtOnce, kNodeReadsAtOnce / context_.node->logs));
   Credit::Loan reading_now = co_await line.Take();

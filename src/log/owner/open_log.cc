@@ -97,15 +97,16 @@ class OpenLog::Served final : public ServedLog {
   }
 
   std::optional<uint64_t> ExpectProof() override {
-    if (closed()) return std::nullopt;
-    const OwnershipProof& proof = open_log_->proof;
-    if (!proof.ExpectsCommitBy(kNever) && !proof.HasPatientReads()) return std::nullopt;
+    if (closed() || open_log_->proof.EndOfPatience() <= Now()) return std::nullopt;
     if (!settings().TakesWrites() || open_log_->context.unsure.since()) return std::nullopt;
     return open_log_->proof.NextMoment();
   }
 
-  bool IsProvedAfter(uint64_t moment) const override {
-    return !closed() && open_log_->proof.IsProvedAfter(moment);
+  Task<Done> AwaitProof(uint64_t moment) override {
+    if (closed()) return Gone<Done>().Get();
+    OwnershipProof& proof = open_log_->proof;
+    const Instant ask_at = proof.RoundsAreSlow() ? proof.EndOfPatience() : Now();
+    return Start(open_log_->scope, proof.ProveAfter(moment, ask_at)).Get();
   }
 
   Task<std::vector<RunPtr>> ReadLog(Position from, size_t byte_limit, Priority priority) override {

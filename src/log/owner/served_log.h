@@ -35,9 +35,12 @@ class ServedLog {
   // The last committed position, linearizably.
   virtual Task<Position> ConfirmLast() = 0;
   // For a caller that will wait anyway. If ownership is likely to be proved meanwhile, this
-  // names the present moment, and `committed` is confirmed once IsProvedAfter says so.
+  // names the present moment, and `committed` is confirmed once AwaitProof returns.
   virtual std::optional<uint64_t> ExpectProof() { return std::nullopt; }
-  virtual bool IsProvedAfter(uint64_t /*moment*/) const { return false; }
+  virtual Task<Done> AwaitProof(uint64_t /*moment*/) {
+    co_await ConfirmLast();
+    co_return {};
+  }
 
   // Committed entries from `from` on: about `byte_limit` at most, at least one if there is one.
   // Throws kNotFound below the first retained entry.

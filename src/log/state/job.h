@@ -56,6 +56,8 @@ class Job {
   Instant kept_until{};
   // Set by the sender of a read that may wait some milliseconds for a commit to be its proof.
   bool is_patient = false;
+  // Likewise if its client sends on meanwhile, so that even a slow commit may be.
+  bool is_open_loop = false;
 };
 
 // Has the transaction fetch the job's rows side by side.

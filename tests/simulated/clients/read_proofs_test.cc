@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kWriteGap = 4ms;
 
 struct PatientRead final : Job {
-  PatientRead() { is_patient = true; }
+  PatientRead() { is_patient = is_open_loop = true; }
   void Run(Transaction& data) override { data.Get("key"); }
   bool brief() const override { return true; }
 };
@@ -20,17 +20,26 @@ Task<Position> ReadPatiently(std::shared_ptr<ServedLog> log) {
   co_return co_await log->Read(std::make_shared<PatientRead>()).Get();
 }
 
+// As a waiting HARBOR.WATERMARK does.
+Task<Position> ConfirmPatiently(std::shared_ptr<ServedLog> log) {
+  const std::optional<uint64_t> asked = log->ExpectProof();
+  if (!asked) co_return co_await log->ConfirmLast();
+  const Position last = log->committed();
+  co_await log->AwaitProof(*asked);
+  co_return last;
+}
+
 // The parameter says whether commits go to the log's own stripes, or to a lander.
 class ReadProofs : public testing::TestWithParam<bool> {
  protected:
-  static Plan MakeSite() {
-    Plan plan = QuietSite({2, 2}, 8);
+  static Plan MakeSite(Code code) {
+    Plan plan = QuietSite(code, code.width() + 4);
     return GetParam() ? InOwnStripes(std::move(plan)) : plan;
   }
 
   // Leaves an owner that expects its next commit soon.
   struct Busy {
-    Busy() {
+    explicit Busy(Code code = {2, 2}) : scenario(MakeSite(code)) {
       scenario.Write(3);
       scenario.RunFor(5s);
       owner = &scenario.Owner(site);
@@ -46,8 +55,43 @@ class ReadProofs : public testing::TestWithParam<bool> {
     }
     Future<Position> Write() { return scenario.Begin(site, *owner, Clients::Request::kBlindWrite); }
     Future<Position> Read() { return Start(reads, owner->machine.Call(ReadPatiently(served))); }
+    Future<Position> Confirm() {
+      return Start(reads, owner->machine.Call(ConfirmPatiently(served)));
+    }
 
-    Scenario scenario{MakeSite()};
+    // Writes, reads and asks for the log's end for a while. Yields the rounds for each question.
+    double RoundsUnderLoad() {
+      constexpr int kQuestions = 40;
+      std::map<std::string, int> calls_to;
+      int rounds = 0;
+      scenario.intercept = [&](const Scenario::Message& message) {
+        if (message.method == "blocks.vouch" && message.from.name == owner->name() &&
+            message.reply == nullptr) {
+          rounds = std::max(rounds, ++calls_to[message.to.name]);
+        }
+        return Scenario::Fate{};
+      };
+      for (int i = 0; i < kQuestions; ++i) {
+        const Position committed = served->committed();
+        const Future<Position> answer = i % 2 == 0 ? Read() : Confirm();
+        for (int writes = 0; writes < 50 && !answer.ready(); ++writes) {
+          WriteSteadily(1);
+        }
+        EXPECT_TRUE(answer.ready());
+        EXPECT_GE(*scenario.Attempt(answer.Get()), committed);
+      }
+      scenario.intercept = nullptr;
+      return static_cast<double>(rounds) / kQuestions;
+    }
+    void SlowDown(Duration latency, Duration sync_time) {
+      scenario.world().fabric().within_site.latency = latency;
+      for (Node& node : site.nodes()) {
+        node.machine.drive().sync_time = sync_time;
+      }
+      RoundsUnderLoad();
+    }
+
+    Scenario scenario;
     Site& site = scenario.primary();
     Node* owner;
     std::shared_ptr<ServedLog> served;
@@ -80,6 +124,44 @@ TEST_P(ReadProofs, OnABusyLogAskNoHolder) {
   ASSERT_TRUE(last.ready());
   EXPECT_TRUE(busy.scenario.Attempt(last.Get()).ok());
   EXPECT_GT(vouches, 0);
+  busy.scenario.Finish();
+}
+
+TEST_P(ReadProofs, AwaitSlowCommitsIfRoundsAreSlowAndWide) {
+  Busy busy({10, 4});
+  busy.SlowDown(/*latency=*/7ms, /*sync_time=*/1ms);
+  EXPECT_LT(busy.RoundsUnderLoad(), 0.2);
+  busy.scenario.Finish();
+}
+
+TEST_P(ReadProofs, AskAFewSlowHoldersForReadsButNotForWatermarks) {
+  Busy busy;
+  busy.SlowDown(/*latency=*/3ms, /*sync_time=*/5ms);
+  EXPECT_NEAR(busy.RoundsUnderLoad(), 0.5, 0.1);
+  busy.scenario.Finish();
+}
+
+TEST_P(ReadProofs, AskTheHoldersIfOnlyTheDisksAreSlow) {
+  Busy busy;
+  busy.SlowDown(/*latency=*/100us, /*sync_time=*/30ms);
+  EXPECT_GT(busy.RoundsUnderLoad(), 0.9);
+  busy.scenario.Finish();
+}
+
+TEST_P(ReadProofs, OfAFormerOwnerWithSlowCommitsShowNothingStale) {
+  Busy busy({10, 4});
+  busy.SlowDown(/*latency=*/7ms, /*sync_time=*/1ms);
+  busy.owner->machine.Pause();
+  busy.scenario.Await("an heir", [&] {
+    const Node* heir = busy.site.Owner(Scenario::kLog);
+    return heir != nullptr && heir != busy.owner;
+  });
+  busy.scenario.Write();
+  const std::array late = {busy.Read(), busy.Confirm()};
+  busy.owner->machine.Resume();
+  for (const Future<Position>& answer : late) {
+    EXPECT_FALSE(busy.scenario.Attempt(answer.Get()).ok());
+  }
   busy.scenario.Finish();
 }
 
@@ -124,10 +206,12 @@ TEST_P(ReadProofs, AreNotGivenByACommitThatWasUnderWay) {
     busy.scenario.RunFor(10us);
   }
   const Future<Position> read = busy.Read();
+  const Future<Position> end = busy.Confirm();
   ASSERT_FALSE(write.ready());
   busy.scenario.RunFor(100ms);
   ASSERT_TRUE(write.ready());
   EXPECT_FALSE(read.ready());
+  EXPECT_FALSE(end.ready());
   busy.scenario.Finish();
 }
 

@@ -144,10 +144,10 @@ Task<> ReplyWatermark(Log log, LogId id, std::string peer, Position wanted, Inst
                       Reply& reply) {
   log->RequireNotOutranked();
   const auto is_reached = [&] { return log->Watermark(peer).value_or(0) >= wanted; };
-  const std::optional<uint64_t> asked = is_reached() ? std::nullopt : log->ExpectProof();
+  const std::optional<uint64_t> asked = wanted > 0 ? log->ExpectProof() : std::nullopt;
   const Position last = asked ? log->committed() : co_await log->ConfirmLast();
   co_await AwaitLog(*log, deadline, is_reached);
-  if (asked && !log->IsProvedAfter(*asked)) co_await log->ConfirmLast();
+  if (asked) co_await log->AwaitProof(*asked);
   log->RequireNotOutranked();
   const std::optional<Position> watermark = log->Watermark(peer);
   reply.Array(3);

@@ -338,6 +338,8 @@ void LogQueue::Send(Work& work) {
   auto job = std::make_shared<RequestJob>(std::move(plan), node_.jobs, halt_);
   job->kept_until = kept_until_;
   job->is_patient = work.gathers_until != Instant{};
+  job->is_open_loop = reading && !work.service.confirms && node_.read_pacer.Gathers(Now()) &&
+                      work.list->requests().size() < kFullListRequests;
   if (work.submits()) wrote_at_ = Now();
   Flight& flight =
       flying_.emplace_back(Flight{std::move(work), job, reading, std::move(confirmation)});

@@ -39,7 +39,8 @@ void ReadPacer::NoteAnswered(size_t reads, Instant received, Instant now) {
     auto& gathering = std::get<Gathering>(state_);
     gathering.recent.reads += reads;
     gathering.all.reads += reads;
-    Review(gathering, now);
+    // Where answers are slow, many reads that have come are not counted yet.
+    Review(gathering, std::min(now, received + 2 * kPeriod), now);
   }
   last_answer_ = now;
 }
@@ -54,10 +55,10 @@ void ReadPacer::Review(Free& state, Instant now) {
   state_ = Gathering{{now}, {now + kPeriod}, sample.Rate(now, -kErrors)};
 }
 
-void ReadPacer::Review(Gathering& state, Instant now) {
-  if (now < state.all.since + 2 * kPeriod) return;
+void ReadPacer::Review(Gathering& state, Instant counted_until, Instant now) {
+  if (counted_until < state.all.since + 2 * kPeriod) return;
   const bool slows_clients =
-      state.all.Rate(now, kErrors) < kLeastShareOfFreeRate * state.least_free_rate;
+      state.all.Rate(counted_until, kErrors) < kLeastShareOfFreeRate * state.least_free_rate;
   const bool are_few = now >= state.recent.since + kGatheringSample &&
                        std::exchange(state.recent, {now}).Rate(now, 0) < kReadsToGoOn;
   if (slows_clients || are_few) {

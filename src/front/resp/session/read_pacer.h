@@ -41,7 +41,7 @@ class ReadPacer {
   };
 
   void Review(Free& state, Instant now);
-  void Review(Gathering& state, Instant now);
+  void Review(Gathering& state, Instant counted_until, Instant now);
 
   std::variant<Free, Gathering> state_ = Free{};
   Instant last_answer_{};
