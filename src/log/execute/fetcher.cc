@@ -18,7 +18,7 @@ constexpr size_t kMostExpressJobBytes = 4 * kKiB;
 constexpr size_t kMostLoopBytes = 24 * kKiB;
 constexpr size_t kMostLoopHints = 256;
 // With more under way, the loop has better things to do.
-constexpr size_t kReadsOnLoop = 2;
+constexpr size_t kReadsOnLoop = 4;
 // Each takes a thread.
 constexpr size_t kLooksAtOnce = 3;
 constexpr size_t kNodeReadsAtOnce = 32;
@@ -123,8 +123,10 @@ Task<> Fetcher::LookInCaches() {
   co_await NextTurn();  // For the other requests that have arrived.
   while (arrived_.size() > 0) {
     Group group = arrived_.Take();
-    if (senders_.size() == 1 && reading_.size() == 0) {
-      // No other sender could pass, so one trip to a thread will do.
+    const bool loop_has_room =
+        group.input_bytes <= kMostLoopBytes && cold_.size() == 0 && reading_.size() < kReadsOnLoop;
+    if (senders_.size() == 1 && (reading_.size() == 0 || loop_has_room)) {
+      // No other sender could pass, so one look will do.
       cold_.Add(std::move(group));
       StartReading();
       continue;

@@ -210,10 +210,17 @@ Task<FetchedRows> RowFetcher::GetOnLoop(std::shared_ptr<const TreeSearch> tree,
   for (Bytes& key : row_keys) {
     lookups.emplace_back(std::move(key)).on_loop = true;
   }
+  size_t local_reads = 0;
   for (FileBlocks blocks;;) {
     std::set<FileRange> wanted;
     for (Lookup& row : std::exchange(lookups, {})) {
-      const Lookup::Outcome outcome = tree->Search(row, blocks);
+      Lookup::Outcome outcome = tree->Search(row, blocks);
+      while (outcome == kLacksLocal && ++local_reads <= kMostLoopBlocks) {
+        std::optional<Bytes> block = tree->ReadFromMemory(row);
+        if (!block) break;
+        blocks.emplace(row.lacking, std::move(*block));
+        outcome = tree->Search(row, blocks);
+      }
       if (outcome == kLacksLocal || outcome == kHard) co_return rows;
       if (outcome == kLacksRemote) {
         wanted.insert(lookups.emplace_back(std::move(row)).lacking);

@@ -25,8 +25,12 @@ std::optional<LocalTable::Range> LocalTable::RangeWith(uint64_t offset, size_t s
   };
   const std::lock_guard lock(mutex_);
   if (covers(tail_)) return tail_;
-  auto after = stand_ins_.upper_bound(offset);
-  if (after != stand_ins_.begin() && covers((--after)->second)) return after->second;
+  for (const auto* ranges : {&hot_, &stand_ins_}) {
+    auto after = ranges->upper_bound(offset);
+    if (after == ranges->begin() || !covers((--after)->second)) continue;
+    after->second.was_used = true;
+    return after->second;
+  }
   return std::nullopt;
 }
 
@@ -42,6 +46,19 @@ bool LocalTable::Has(uint64_t offset, size_t size) const {
 bool LocalTable::Read(uint64_t offset, std::span<char> out, bool may_wait) const {
   const std::optional<Range> range = RangeWith(offset, out.size());
   return range && cache_->Read(range->item, offset - range->offset, out, may_wait);
+}
+
+std::optional<Bytes> LocalTable::ReadFromMemory(uint64_t offset, size_t size) const {
+  const std::optional<Range> range = RangeWith(offset, size);
+  if (!range || !cache_->IsInMemory(range->item, offset - range->offset, size)) return std::nullopt;
+  Bytes bytes(size, '\0');
+  const bool is_read = cache_->Read(range->item, offset - range->offset, bytes, /*may_wait=*/false);
+  return is_read ? std::optional(std::move(bytes)) : std::nullopt;
+}
+
+uint64_t LocalTable::TailOffset() const {
+  const std::lock_guard lock(mutex_);
+  return end_ ? end_->tail_offset : 0;
 }
 
 bool LocalTable::WantsTail() const {
@@ -76,7 +93,7 @@ void LocalTable::FindTail(FileBridge& bridge, Priority priority) {
   if (!end) return;
   Range tail{end->tail_offset, size_ - end->tail_offset};
   tail.item = cache_->Find(CacheName(*end, tail), tail.size, Worth::kHigh);
-  Keep(std::move(tail), /*is_tail=*/true);
+  Keep(std::move(tail), Purpose::kTail);
 }
 
 void LocalTable::FetchTail(FileBridge& bridge, Priority priority) {
@@ -87,7 +104,7 @@ void LocalTable::FetchTail(FileBridge& bridge, Priority priority) {
                         [&](uint64_t at, size_t size) {
                           return bridge.Read({name_, tail.offset + at, size}, priority);
                         });
-  Keep(std::move(tail), /*is_tail=*/true);
+  Keep(std::move(tail), Purpose::kTail);
 }
 
 void LocalTable::FetchStandIn(FileBridge& bridge, uint64_t offset, size_t size) {
@@ -100,10 +117,38 @@ void LocalTable::FetchStandIn(FileBridge& bridge, uint64_t offset, size_t size) 
         if (whole.empty()) whole = bridge.Read({name_, offset, size}, Priority::kRead);
         return whole.substr(at, some);
       });
-  Keep(std::move(range), /*is_tail=*/false);
+  Keep(std::move(range), Purpose::kStandIn);
 }
 
-void LocalTable::Keep(Range range, bool is_tail) {
+void LocalTable::FetchHot(FileBridge& bridge, uint64_t offset, size_t size) {
+  const std::optional<TableEnd> end = End(bridge, Priority::kCompaction);
+  if (!end) return;
+  Range range{offset, size};
+  // A stand-in may have the same bounds, but is dropped at another time.
+  range.item = FindOrAdd(*cache_, CacheName(*end, range) + "-hot", size, Worth::kLow,
+                         [&](uint64_t at, size_t some) {
+                           return bridge.Read({name_, offset + at, some}, Priority::kCompaction);
+                         });
+  Keep(std::move(range), Purpose::kHot);
+}
+
+size_t LocalTable::DropUnusedHot() {
+  std::vector<LocalCache::Held> unused;
+  std::unique_lock lock(mutex_);
+  std::erase_if(hot_, [&unused](const auto& entry) {
+    if (std::exchange(entry.second.was_used, false)) return false;
+    unused.push_back(entry.second.item);
+    return true;
+  });
+  const size_t left = hot_.size();
+  lock.unlock();
+  for (const LocalCache::Held& item : unused) {
+    cache_->Drop(item);
+  }
+  return left;
+}
+
+void LocalTable::Keep(Range range, Purpose purpose) {
   if (!range.item) return;
   std::unique_lock lock(mutex_);
   if (given_up_) {
@@ -111,7 +156,8 @@ void LocalTable::Keep(Range range, bool is_tail) {
     cache_->Drop(range.item);
     return;
   }
-  Range& place = is_tail ? tail_ : stand_ins_[range.offset];
+  auto& ranges = purpose == Purpose::kHot ? hot_ : stand_ins_;
+  Range& place = purpose == Purpose::kTail ? tail_ : ranges[range.offset];
   place = std::move(range);
 }
 
@@ -126,10 +172,12 @@ void LocalTable::DropAll() {
   std::unique_lock lock(mutex_);
   given_up_ = true;
   const Range tail = std::exchange(tail_, {});
-  const auto stand_ins = std::exchange(stand_ins_, {});
+  std::multimap<uint64_t, Range> others;
+  others.merge(stand_ins_);
+  others.merge(hot_);
   lock.unlock();
   if (tail.item) cache_->Drop(tail.item);
-  for (const auto& [offset, range] : stand_ins) {
+  for (const auto& [offset, range] : others) {
     cache_->Drop(range.item);
   }
 }

@@ -6,8 +6,8 @@
 
 namespace harbor {
 
-// One table, and the ranges of it that are on this node's disk: its tail, and stand-ins for lost
-// ranges. Thread-safe. Calls may block.
+// One table, and the ranges of it that are on this node's disk: its tail, stand-ins for lost
+// ranges, and copies of hot ones. Thread-safe. Calls may block.
 class LocalTable {
  public:
   // Without a `cache`, nothing is ever local.
@@ -24,7 +24,11 @@ class LocalTable {
   bool Has(uint64_t offset, size_t size) const;
   // As LocalCache::Read, and false for a range that is not here.
   bool Read(uint64_t offset, std::span<char> out, bool may_wait) const;
+  // Empty unless the range is here, and the system has it in memory. It is meant for the loop.
+  std::optional<Bytes> ReadFromMemory(uint64_t offset, size_t size) const;
 
+  // Where its rows end, or 0 until that is known. Never blocks.
+  uint64_t TailOffset() const;
   // Whether the tail is not here, and might be. Never blocks.
   bool WantsTail() const;
   // These do what they can, and never throw. The first finds a tail that is on the disk already.
@@ -32,6 +36,9 @@ class LocalTable {
   void FetchTail(FileBridge& bridge, Priority priority);
   void FetchStandIn(FileBridge& bridge, uint64_t offset, size_t size);
   void DropStandIn(uint64_t offset);
+  void FetchHot(FileBridge& bridge, uint64_t offset, size_t size);
+  // Drops the hot ranges that were not read since the last call. Yields how many are left.
+  size_t DropUnusedHot();
   // For a table that is removed.
   void DropAll();
 
@@ -40,12 +47,14 @@ class LocalTable {
     uint64_t offset = 0;
     uint64_t size = 0;
     LocalCache::Held item;
+    mutable bool was_used = true;
   };
+  enum class Purpose : uint8_t { kTail, kStandIn, kHot };
 
   std::optional<Range> RangeWith(uint64_t offset, size_t size) const;
   std::optional<TableEnd> End(FileBridge& bridge, Priority priority);
   std::string CacheName(const TableEnd& end, const Range& range) const;
-  void Keep(Range range, bool is_tail);
+  void Keep(Range range, Purpose purpose);
 
   const std::shared_ptr<LocalCache> cache_;
   const std::string name_;
@@ -56,6 +65,7 @@ class LocalTable {
   std::atomic<bool> given_up_ = false;
   Range tail_;
   std::map<uint64_t, Range> stand_ins_;
+  std::map<uint64_t, Range> hot_;
 };
 
 // The tables of one engine. Thread-safe.

@@ -237,6 +237,33 @@ TEST_F(DeepStore, IsWarmedBeforeItOpens) {
   EXPECT_EQ(store_.changes, changes);
 }
 
+TEST_F(DeepStore, CopiesRangesThatAreReadOftenAndReadsThemOnTheLoop) {
+  Fill("a");
+  const size_t tails = CachedFiles().size();
+  ReadsToLookUp(true);
+  EXPECT_EQ(CachedFiles().size(), tails);
+  Repeat([this] { return ReadsToLookUp(true) == 0; });
+  EXPECT_GT(CachedFiles().size(), tails);
+
+  const uint64_t before = store_.client_reads;
+  for (int i = 0; i < kRows; i += kRows / 50) {
+    const Bytes key = RowKey(RowKind::kString, std::to_string(i));
+    const FetchedRows rows = loop_.Run(engine_->TakeSnapshot()->GetOnLoop({key}));
+    ASSERT_EQ(rows.size(), 1);
+    EXPECT_EQ(ParseRow(key, rows.at(key).value()).value, value_);
+  }
+  EXPECT_EQ(store_.client_reads, before);
+}
+
+TEST_F(DeepStore, GoesRoundDamagedCopiesOfHotRanges) {
+  Fill("a");
+  Repeat([this] { return ReadsToLookUp(true) == 0; });
+  for (const fs::path& path : CachedFiles()) {
+    std::fstream(path).seekp(0) << Bytes(fs::file_size(path) / 2, '\0');
+  }
+  EXPECT_GT(ReadsToLookUp(true), 0);
+}
+
 TEST_F(DeepStore, KeepsHotRangesOnlyWhileTheyAreLost) {
   Fill("a");
   const size_t tails = CachedFiles().size();

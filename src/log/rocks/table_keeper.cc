@@ -70,7 +70,7 @@ Task<> TableKeeper::KeepTails(AdmitFill admit) {
 
 void TableKeeper::NoteRead(const FileRange& read) {
   const std::optional<FileRange> lost = files_.LostRangeAt(read.name, read.offset);
-  if (!lost) return;
+  if (!lost) return hot_.NoteRead(read);
   if (reads_of_lost_.size() >= kMaxCountedRanges || Now() > counting_since_ + kCountingPeriod) {
     reads_of_lost_.clear();
     counting_since_ = Now();

@@ -3,7 +3,7 @@
 #include <deque>
 #include <set>
 
-#include "log/rocks/local_table.h"
+#include "log/rocks/hot_ranges.h"
 
 namespace harbor {
 
@@ -14,8 +14,8 @@ using AdmitFill = std::function<Task<>(uint64_t)>;
 Task<bool> FetchTails(std::shared_ptr<FileBridge> bridge, std::shared_ptr<LocalTables> tables,
                       AdmitFill admit);
 
-// Decides what of an engine's tables is on this node's disk: every tail, and a stand-in for each
-// lost range that clients keep reading. For the loop.
+// Decides what of an engine's tables is on this node's disk: every tail, a stand-in for each
+// lost range that clients keep reading, and the hot ranges. For the loop.
 class TableKeeper {
  public:
   // A node's keepers take turns at `decoding`, since a decode holds ten times its size.
@@ -40,6 +40,7 @@ class TableKeeper {
   std::deque<FileRange> wanted_;
   Signal wanted_more_;
   std::set<FileRange> stand_ins_;
+  HotRanges hot_{bridge_, tables_, decoding_};
   Scope scope_;
 };
 

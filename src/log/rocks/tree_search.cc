@@ -154,6 +154,11 @@ Lookup::Outcome TreeSearch::Search(Lookup& lookup, const FileBlocks& fetched) co
   return Lookup::Outcome::kHard;
 }
 
+std::optional<Bytes> TreeSearch::ReadFromMemory(const Lookup& lookup) const {
+  const LocalTable& table = *runs_.at(lookup.run).at(lookup.table.value()).file;
+  return table.ReadFromMemory(lookup.lacking.offset, lookup.lacking.size);
+}
+
 bool TreeSearch::RulesOut(BytesView row_key) const {
   const FilterKey key(row_key);
   boost::container::small_vector<ResidentFilter::Line, 32> lines;

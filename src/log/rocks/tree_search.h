@@ -18,6 +18,8 @@ class TreeSearch {
 
   // Goes on with a lookup that is new, or that stopped in this tree.
   Lookup::Outcome Search(Lookup& lookup, const FileBlocks& fetched) const;
+  // What a lookup lacks of this node's disk, if the system has it in memory. For the loop.
+  std::optional<Bytes> ReadFromMemory(const Lookup& lookup) const;
   // Whether the filters in memory show that no table has the row. Never blocks.
   bool RulesOut(BytesView row_key) const;
 

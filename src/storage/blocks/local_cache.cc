@@ -175,6 +175,13 @@ bool LocalCache::Read(const Held& item, uint64_t offset, std::span<char> out, bo
   }
 }
 
+bool LocalCache::IsInMemory(const Held& item, uint64_t offset, size_t size) {
+  const uint64_t first = offset / kPagePayload;
+  const std::lock_guard lock(mutex_);
+  return item->file_ && item->file_->IsInMemory(first * kPageBytes,
+                                                (PagesFor(offset + size) - first) * kPageBytes);
+}
+
 std::shared_ptr<File> LocalCache::FileOf(const Held& item) {
   std::shared_ptr<File> to_close;
   std::unique_lock lock(mutex_);
@@ -182,6 +189,7 @@ std::shared_ptr<File> LocalCache::FileOf(const Held& item) {
   if (item->file_) return item->file_;
   lock.unlock();
   std::shared_ptr<File> file = disk_->OpenToRead(PathOf(item->name_));
+  file->IsInMemory(0, 0);  // Only the first such call may block.
   lock.lock();
   if (item->dropped_ || item->file_) return file;
   item->file_ = file;

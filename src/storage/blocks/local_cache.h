@@ -66,6 +66,8 @@ class LocalCache {
   // False if the item is dropped, or if the read would have to wait for the disk and may not. In
   // that case the system has usually begun it.
   bool Read(const Held& item, uint64_t offset, std::span<char> out, bool may_wait);
+  // Whether Read would find the file open and those bytes in memory. This never blocks.
+  bool IsInMemory(const Held& item, uint64_t offset, size_t size);
 
   // Drops files until the rest take at most `limit`, and those long unheld. Yields the bytes left.
   uint64_t Tidy(uint64_t limit, Instant now);
