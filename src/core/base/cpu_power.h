@@ -12,7 +12,8 @@ struct CpuPower {
   uint32_t speed = 0;           // How often one of them can do a fixed piece of work in a second.
   uint32_t stolen_percent = 0;  // Of their time, by a hypervisor.
   uint32_t busy_percent = 0;    // With any program, or the kernel.
-  HARBOR_FIELDS(core_set, millicores, quota, speed, stolen_percent, busy_percent);
+  uint32_t loop_percent = 0;    // Of the time, in which the node's loop ran or waited for a core.
+  HARBOR_FIELDS(core_set, millicores, quota, speed, stolen_percent, busy_percent, loop_percent);
 };
 
 }  // namespace harbor

@@ -61,17 +61,22 @@ CpuPower PowerMeter::operator()() {
     stolen += steal;
     busy += user + nice + system + irq + softirq;
   }
+  const Duration loop_time = ThreadCpuTime() + TimeQueued();
+  const auto now = std::chrono::steady_clock::now();
   if (core_set_ == power.core_set && ticks > ticks_) {
     const auto percent = [all = ticks - ticks_](int64_t part) {
       return static_cast<uint32_t>(std::clamp<int64_t>((100 * part + all / 2) / all, 0, 100));
     };
     power.stolen_percent = percent(stolen - stolen_ticks_);
     power.busy_percent = percent(busy - busy_ticks_);
+    power.loop_percent = std::clamp<int64_t>(100 * (loop_time - loop_time_) / (now - at_), 0, 100);
   }
   core_set_ = power.core_set;
   ticks_ = ticks;
   stolen_ticks_ = stolen;
   busy_ticks_ = busy;
+  loop_time_ = loop_time;
+  at_ = now;
   return power;
 }
 

@@ -4,7 +4,7 @@
 
 namespace harbor {
 
-// Each call takes about half a millisecond, and tells of the time since the last.
+// Each call takes about half a millisecond, and tells of the time since the last. For the loop.
 class PowerMeter {
  public:
   CpuPower operator()();
@@ -14,6 +14,8 @@ class PowerMeter {
   int64_t ticks_ = 0;
   int64_t stolen_ticks_ = 0;
   int64_t busy_ticks_ = 0;
+  Duration loop_time_{};
+  std::chrono::steady_clock::time_point at_;
 };
 
 }  // namespace harbor

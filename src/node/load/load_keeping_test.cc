@@ -36,11 +36,18 @@ class LoadKeeping : public testing::Test {
   LoadReading Read(NodeId node) {
     LoadReading reading{Raw(node), {.millicores = 1000, .speed = speeds_[node]}};
     reading.power.stolen_percent = std::lround(stolen_[node] * noise_(random_));
+    double offered = 1;
+    for (uint32_t log = 0; log < view_.settings.logs; ++log) {
+      if (view_.OwnerOf(LogId{log}).node == node) offered += rates_[log];
+    }
+    const double done =
+        most_writes_.contains(node) ? std::min(most_writes_[node] / offered, 1.0) : 1;
+    if (done < 1) reading.power.loop_percent = 100;
     const int64_t cpu_before_us = cpu_us_[node];
     for (uint32_t log = 0; log < view_.settings.logs; ++log) {
       const Owner owner = view_.OwnerOf(LogId{log});
       if (owner.node != node) continue;
-      const double writes = rates_[log] * (kRound / 1s) * noise_(random_);
+      const double writes = rates_[log] * (kRound / 1s) * noise_(random_) * done;
       work_[log] += std::llround(writes);
       cpu_us_[node] += std::llround(1e6 * writes / kWritesOfACore * 1000 / speeds_[node]);
       reading.logs.push_back({LogId{log}, owner.epoch, work_[log], data_bytes_});
@@ -83,6 +90,7 @@ class LoadKeeping : public testing::Test {
   std::map<NodeId, uint32_t> speeds_;
   std::uniform_real_distribution<> noise_{0.8, 1.2};
   std::map<NodeId, double> stolen_;
+  std::map<NodeId, double> most_writes_;  // A second, for a cause that no other figure shows.
   uint32_t overhead_ = 100;
   uint64_t data_bytes_ = kMiB;
   size_t writes_ = 0;
@@ -135,6 +143,24 @@ TEST_F(LoadKeeping, AMachineThatIsSuddenlyStarvedShedsALogWithinTwoReadings) {
   EXPECT_EQ(Run(5min), 0);
   stolen_[view_.members.begin()->first] = 65;
   EXPECT_GT(Run(2 * kRound), 0);
+}
+
+TEST_F(LoadKeeping, ANodeThatFallsBehindForNoKnownCauseShedsALogAndIsSeldomTriedAgain) {
+  rates_.fill(15'000);
+  EXPECT_EQ(Run(1min), 0);
+  most_writes_[view_.members.begin()->first] = 20'000;
+  EXPECT_EQ(Run(8s), 1);
+  EXPECT_EQ(Run(2min), 0);
+  EXPECT_LE(Run(1h), 24);
+}
+
+TEST_F(LoadKeeping, NodesThatAllFallBehindKeepTheirLogs) {
+  rates_.fill(15'000);
+  Run(1min);
+  for (const auto& [id, member] : view_.members) {
+    most_writes_[id] = 20'000;
+  }
+  EXPECT_EQ(Run(1h), 0);
 }
 
 TEST_F(LoadKeeping, ABriefBurstMovesNothing) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <ranges>
 
 namespace harbor {
 namespace {
@@ -13,6 +14,16 @@ constexpr int kSpeedSpan = 16;
 // But a machine that has no time left is building a queue, and its latest reading counts most.
 constexpr uint32_t kNoTimeLeftPercent = 88;
 constexpr double kStarvedShare = 0.7;
+// With what is stolen. A node whose loop stays so busy falls behind its clients.
+constexpr uint32_t kSpentLoopPercent = 95;
+// A machine that falls behind while most others do not is slower than it measures, whatever the
+// cause. Unless it has so many times the mean machine's work, and would take that along.
+constexpr double kWorkThatExplains = 1.75;
+constexpr size_t kBehindAtMostOneIn = 3;
+// At each reading. The least makes a machine give up one of two logs, but not its last.
+constexpr double kLossOfStanding = 0.2;
+constexpr double kGainOfStanding = 0.001;
+constexpr double kLeastStanding = 0.55;
 // A figure changes only once it is off by this factor.
 constexpr double kStep = 1.12;
 // An idle log still takes memory, and may wake.
@@ -89,6 +100,8 @@ void LoadSurvey::Note(NodeId id, const LoadReading& reading, Instant now) {
                  kLoadSpan);
     node.machine_cpu.Add(1e-5 * reading.power.busy_percent * reading.power.millicores, kLoadSpan);
     const uint32_t stolen = std::min<uint32_t>(reading.power.stolen_percent, 100);
+    const bool is_spent = stolen + reading.power.loop_percent >= kSpentLoopPercent;
+    node.spent_readings = is_spent ? node.spent_readings + 1 : 0;
     const bool is_starved =
         stolen > node.stolen.value && stolen + reading.power.busy_percent >= kNoTimeLeftPercent;
     node.stolen.Add(stolen, kSpeedSpan, is_starved ? kStarvedShare : 0);
@@ -102,14 +115,19 @@ void LoadSurvey::Note(NodeId id, const LoadReading& reading, Instant now) {
                    kLoadSpan);
     }
     log.last = work;
+    log.owner = id;
     log.at = now;
   }
+  const double change = LagsAlone(node) ? -kLossOfStanding : kGainOfStanding;
+  node.standing = std::clamp(node.standing + change, kLeastStanding, 1.0);
 }
 
 void LoadSurvey::ForgetRates() {
   logs_.clear();
   for (auto& [id, node] : nodes_) {
     node.cpu = node.machine_cpu = {};
+    node.spent_readings = 0;
+    node.standing = 1;
   }
 }
 
@@ -135,13 +153,46 @@ LoadSurvey::Machines LoadSurvey::Summarize(const View& view) const {
     if (member == nullptr || member->duty == Duty::kEvicted) continue;
     Machine& machine = machines[node.last.machine];
     machine.millicores = node.last.power.millicores;
-    machine.speed.Add(node.speed.value * (1 - node.stolen.value / 100), INT_MAX);
+    machine.speed.Add(node.speed.value * node.standing * (1 - node.stolen.value / 100), INT_MAX);
     if (!member->Alive()) continue;
     if (node.stolen.samples >= kSamplesForNoise) machine.stolen.Add(node.stolen.value, INT_MAX);
     machine.cpu.Add(node.machine_cpu.value, INT_MAX);
     machine.cpu_of_nodes += node.cpu.value;
   }
   return machines;
+}
+
+bool LoadSurvey::LagsAlone(const Node& node) const {
+  if (!node.FallsBehind()) return false;
+  std::map<uint64_t, bool> is_behind;
+  for (const auto& [id, other] : nodes_) {
+    is_behind[other.last.machine] |= other.FallsBehind();
+  }
+  const size_t machines = is_behind.size();
+  if (std::ranges::count(is_behind | std::views::values, true) * kBehindAtMostOneIn > machines) {
+    return false;
+  }
+  double own = 0;
+  double all = 0;
+  for (const auto& [id, log] : logs_) {
+    all += log.rate.value;
+    if (nodes_.at(log.owner).last.machine == node.last.machine) own += log.rate.value;
+  }
+  return own < kWorkThatExplains * all / static_cast<double>(machines);
+}
+
+// The logs of a node that falls behind do less than they are asked to. If they lost weight for
+// that, the node would seem to have room.
+std::vector<uint64_t> LoadSurvey::WorkOffered(std::vector<uint64_t> done,
+                                              const LoadMap& published) const {
+  const uint64_t mean = std::accumulate(done.begin(), done.end(), uint64_t{0}) / done.size();
+  for (uint32_t number = 0; number < done.size(); ++number) {
+    const auto log = logs_.find(LogId{number});
+    if (log == logs_.end() || !nodes_.at(log->second.owner).FallsBehind()) continue;
+    const uint32_t weight = number < published.weights.size() ? published.weights[number] : 0;
+    done[number] = std::max(done[number], mean * weight / kUsual);
+  }
+  return done;
 }
 
 std::optional<double> LoadSurvey::OverheadOf(const Machines& machines) {
@@ -190,7 +241,9 @@ LoadMap LoadSurvey::Draw(const View& view, const LoadMap& published,
   if (!map.demand || std::max(demand, static_cast<double>(*map.demand)) >= least) {
     map.demand = InSteps(demand, map.demand.value_or(0));
   }
-  if (demand >= least) map.weights = WeightsOf(load->work, published.weights);
+  if (demand >= least) {
+    map.weights = WeightsOf(WorkOffered(load->work, published), published.weights);
+  }
   return map;
 }
 

@@ -33,11 +33,16 @@ class LoadSurvey {
     Mean stolen;
     Mean cpu;
     Mean machine_cpu;
+    int spent_readings = 0;  // In a row, in which its loop had no time left.
+    double standing = 1;     // Of its measured speed. Falling behind lowers it for some minutes.
+
+    bool FallsBehind() const { return spent_readings >= 2; }
   };
   struct Log {
     LogWork last;
     Instant at{};
     Mean rate;
+    NodeId owner{};
   };
 
   struct Machine {
@@ -50,6 +55,8 @@ class LoadSurvey {
   using Machines = std::map<uint64_t, Machine>;
 
   Machines Summarize(const View& view) const;
+  bool LagsAlone(const Node& node) const;
+  std::vector<uint64_t> WorkOffered(std::vector<uint64_t> done, const LoadMap& published) const;
   static std::optional<double> OverheadOf(const Machines& machines);
 
   std::map<NodeId, Node> nodes_;
