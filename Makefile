@@ -1,5 +1,8 @@
 BUILD ?= build
 SANITIZE ?=
+PROFILE ?=
+# The packages have the optimized program. `make deb PACKAGED=build` takes half of the time.
+PACKAGED ?= build-optimized
 FUZZ_SECONDS ?= 60
 CORES := $(shell nproc)
 GIB := $(shell awk '/^MemTotal/ { print int($$2 / 1048576) }' /proc/meminfo)
@@ -19,10 +22,10 @@ UNIT_TESTS = $(shell ctest --test-dir $(BUILD) --show-only --label-regex unit | 
 # The unit tests of code that parses, packs or holds buffers by hand.
 SANITIZED := base runtime erasure blocks stream state format commit execute sandbox resp
 
-.PHONY: all check test sanitize demo lint format snapshot fuzz deb bundle clean
+.PHONY: all check test sanitize demo lint format snapshot fuzz optimized deb bundle clean
 .PHONY: test-units test-simulated test-processes programs process-programs compile-commands
 .PHONY: lint-format lint-python lint-tidy previous-release
-.PHONY: build-packages test-packages lint-packages
+.PHONY: build-packages test-packages lint-packages optimize-packages
 # Two runs of ninja in one folder would spoil each other's records.
 .NOTPARALLEL:
 
@@ -102,18 +105,25 @@ fuzz: | test-packages
 	for fuzzer in build-fuzz/*_fuzz; do mkdir -p $$fuzzer.corpus && \
 	  $$fuzzer -max_total_time=$(FUZZ_SECONDS) -artifact_prefix=$$fuzzer. $$fuzzer.corpus || exit 1; done
 
-deb: all
-	packaging/make-deb $(BUILD) dist
+# Builds twice: to count what a training load runs, and then with those counts and ThinLTO. Ninja
+# does not see that a profile has changed, so the second build starts afresh. See journal/pgo.md.
+optimized: | optimize-packages
+	$(MAKE) BUILD=build-training PROFILE=record all
+	rm -rf build-training/counts build-optimized
+	LLVM_PROFILE_FILE=$(CURDIR)/build-training/counts/%4m.profraw \
+	  $(PYTHON) bench/train.py build-training/harbor
+	llvm-profdata-19 merge --output build-training/harbor.profdata build-training/counts
+	$(MAKE) BUILD=build-optimized PROFILE=$(CURDIR)/build-training/harbor.profdata all
 
-bundle: all
-	packaging/make-bundle $(BUILD) dist
+deb bundle: $(if $(filter build-optimized,$(PACKAGED)),optimized,all)
+	packaging/make-$@ $(PACKAGED) dist
 
 clean:
 	rm -rf build build-* dist
 
 $(BUILD)/build.ninja: | build-packages
 	cmake -S . -B $(BUILD) -G Ninja -DCMAKE_CXX_COMPILER=clang++-19 \
-	  -DCMAKE_CXX_COMPILER_LAUNCHER=ccache -DHARBOR_SANITIZE=$(SANITIZE)
+	  -DCMAKE_CXX_COMPILER_LAUNCHER=ccache -DHARBOR_SANITIZE=$(SANITIZE) -DHARBOR_PROFILE=$(PROFILE)
 
 # Some builds of Node.js bring their own npm, and conflict with Debian's.
 tests/processes/clients/node_modules: tests/processes/clients/package-lock.json | test-packages
@@ -123,5 +133,5 @@ tests/processes/clients/node_modules: tests/processes/clients/package-lock.json 
 build-packages:
 	@tools/install-packages tools/packages/build.txt
 
-test-packages lint-packages: %-packages: | build-packages
+test-packages lint-packages optimize-packages: %-packages: | build-packages
 	@tools/install-packages tools/packages/$*.txt

@@ -74,7 +74,7 @@ Testers found new bugs in several of the larger fixes within the hour, so more r
 | `promote` | It twice took over 40 s after a power cut in DR, on that machine. Not traced. |
 | `SCAN` with etcd down | It asks only the members in its own view, so it may miss a node that has just joined. Read, not provoked. |
 | Not built | Confirming alone while DR is away, errors for overload, encryption, and all of a split but [its map](log-map.md). |
-| Built and not landed | [14 of 18 holders](more-late-holders.md), and a build with a profile, whose gain is unmeasured ([the patch](experiments/optimized-build.patch)). |
+| Built and not landed | [14 of 18 holders](more-late-holders.md). |
 | No model | Warm heirs, users at both sites, the map of loads, a batch that lands beside a slow sink, and `SCAN` without etcd. |
 | No tester | Placement by load, the map of slots, warm heirs, the change of term in one commit, and going around a slow sink. |
 | Tests made narrower | Two of `ShippingByNode`, `ABatchThatIsRefusedInABundleDoesNotCount` and one of pacing now force rounds. Nothing bounds the messages and bytes of the default path. |
