@@ -21,7 +21,21 @@ And while one fetch of a connection was under way, its next requests went to a t
 
 `bench/costs.py` on a quiet machine of 32 cores, in turns, three runs each: 32 + 17 nodes, 160,000 mixed writes a second, and 40,000 accounts of 300 bytes in each log.
 
-Calls for cold reads fell from 19 to 22 for 1,000 writes to under 12 on the primary, and from 40 to 42 to 7 or 8 on the promoted site. That build had [other changes](slow-proofs.md) too.
+The new build has [slow proofs](slow-proofs.md) too, but they are not used on so quiet a machine, as the counts of proofs showed. The copies and the fetches on the loop were not measured apart.
+
+| | cfdd8862 | With hot ranges |
+| --- | --- | --- |
+| Primary: µs a write | 58.8, 56.0, 55.5 | 56.3, 51.0, 53.2 |
+| Its calls for cold rows, in 1,000 writes | 21, 22, 21 | Under 5 |
+| Its write p99, ms | 31, 30, 30 | **59**, 34, 35 |
+| The worst lag by any node, p99, ms | 58, 57, 57 | **81**, 59, 61 |
+| Its standby: µs a write | 24.4, 23.6, 23.8 | 27.9, 24.4, 25.5 |
+| Promoted: µs a write | 54.7, 53.4, 51.3 | 49.5, 46.4, 45.7 |
+| Its calls for cold rows | 44, 47, 44 | 9, 9, 8 |
+| Its packets a write | 0.66, 0.67, 0.65 | 0.54, 0.55, 0.54 |
+| Its write p99, ms | 41, 33, 37 | 29, 28, 28 |
+
+So a promoted site saves 12%, and a primary about 5%, which is near the noise. **The primary's tails were worse in all three runs, and much worse in one.** The percentiles cover the first seconds, in which all 32 owners write their copies to the one disk that all 49 nodes sync. That is a guess at the cause.
 
 ## Where it does nothing
 

@@ -75,6 +75,25 @@ The price is that a load which flees the moves is chased every 4 minutes, and no
 
 That run's standby also changed its map four times in 40 s, twice because a new keeper began with no rest. The pacing is only in the keeper's memory.
 
+## A node that falls behind
+
+In the second tenth, a host ran out of CPU and gave up no log. That was not traced there, but reading the code found two causes that fit.
+A node that falls behind does less than it is asked to, so its logs lost weight, and it seemed to have room. And nothing but a sorting test and stolen time could make a machine count as slow.
+
+Now each node reports how long its loop ran or waited for a core. Above 95% in two readings, its logs keep their weights, and it counts as slower for some minutes, unless a third of the machines are as busy, or its work explains it.
+In a unit test, a node that can do two thirds of its load for no visible cause sheds a log within 8 s. **Its gain on real processes was not measured by itself.**
+My first rule took a machine that was 88% busy as behind. An evenly loaded site at 80% then moved 25 logs in a simulated hour.
+
+`bench/promoted.py --rate 190000`, now with reads, reproduces a collapse on a quiet machine. Seven whole cores can do about 210,000 a second, so no placement has room there:
+
+| In turns, before the fix of withheld redirects | 87e98c56 | With this, [hot ranges](hot-ranges.md) and [slow proofs](slow-proofs.md) |
+| --- | --- | --- |
+| Write p99 after 10 s, s | 21.5, 15.1, 13.6 | 7.7, 6.3, and 4.0 in a run that failed |
+| µs a request | 35.2, 34.5, 33.5 | 33.4, 33.1 |
+
+In the failed run 6,412 of 3.4 million writes were refused, which was not traced. In the first old run, one node of the slow machine was shunned, and the other kept six logs.
+Saturation makes batches large, so few proofs were left to save, and the profile is flat. The largest items of Harbor's own are the write buffers, at 6%, and `RecentKeys`, at 3%, which a flat table would mostly save.
+
 ## Hedges
 
 | Change | By itself |

@@ -26,7 +26,7 @@ So a coded site's reads await commits once it is busy, and those of a site with 
 | Its µs a write | 51.2, 51.1, 53.8 | 40.8, 39.3, 40.6 |
 | Its reads: p50; p99, ms | 10; 22 | **22; 37** |
 
-Always waiting saves the most CPU, but costs a quiet site 6 ms of the lag that an operator sees, and takes its reads past their aim of 25 ms. So it is kept for sites where rounds are slow anyway.
+Always waiting saves the most CPU, but costs a quiet site 6 ms of the lag that an operator sees, and takes its reads past their aim of 25 ms. So it is kept for sites where rounds are slow anyway. On the quiet machine the final rule made 142 to 145 calls on the primary, and 242 to 244 promoted, which is as before.
 There the price stays: a poller hears of the watermark about once in two commits, and a read takes up to two.
 
 On the crowded machine, the promoted site's 392 calls became 14, at twice the rate. In simulation, with 7 ms between nodes and `rs(10,4)`, under one question in five makes a round.
