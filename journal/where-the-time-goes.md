@@ -189,3 +189,14 @@ DR had all 42 million covered writes of the new build's runs. Those of 0.4.1 wer
 | CPU is 7 times its floor. | The kernel takes as much as the programs. The primary sends 770 bytes of blocks for each write, and 9,200 proofs a second for the probes. | Fewer copies in a log's own stripes, and a probe that needs no proof of its own. |
 | Exposure's p99 is 4 times its limit. | Trips to DR's owner, and the noise on the landers' hosts. | [An heir inherits the grant](heirs-and-the-sink.md), and [more late holders](more-late-holders.md). |
 | The promoted site | A stripe's commit takes 33 ms, a cold read 11, and one host runs out of CPU. | Profile that host. |
+
+## The third tenth
+
+Written beforehand. A log now sends [batches ahead](batches-ahead.md), a stream overlaps slow commits on calm holders, an heir needs no owner on DR, probes ride on commits, and hot ranges are read from the owner's disk.
+Each was timed in the simulator or on one machine, where packets are cheap and no core is stolen.
+
+1. Do writes get quicker, and does exposure fall further, beside 0.4.1 on the same machines? What do the extra commits cost in CPU?
+2. Does the promoted site now carry the load?
+3. What do reads and encryption cost there?
+
+The cluster is that of the earlier tenths.
