@@ -100,7 +100,7 @@ BUGS: dict[str, list[Edit]] = {
         Edit("log/owner/grant_requests.cc", "stored() >= shown", "last() >= shown"),
     ],
     "receipt-of-an-ended-grant-counts": [
-        Edit("log/owner/own_grant.cc", "in_use_ == under && ", ""),
+        Edit("log/owner/own_grant.cc", "in_use_ == under && ", "(void)under, "),
     ],
     "grant-opens-without-a-proof": [
         Edit("log/owner/grant_requests.cc", "!(co_await Try(proof_.Prove())).ok()",

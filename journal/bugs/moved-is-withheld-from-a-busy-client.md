@@ -1,6 +1,6 @@
 # A client that kept sending never heard that its log had moved
 
-**Found by** a model that traced the packets of a slow second in `bench/slow_site.py`.
+**Found by** a model that traced the packets of a slow second in [`bench/slow_site.py`](../batches-ahead.md).
 
 **Showed** A handoff took 140 ms, but the old owner sent one connection no reply for 4 s. It answered once the client had 20,000 requests in flight, and so paused. A client with no such bound would have waited until its replies filled the node's limit. 0.4.1 has the same code.
 

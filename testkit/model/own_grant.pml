@@ -3,8 +3,8 @@
  *
  * One log of POSITIONS entries changes hands at any step, as does stream 0. Former owners and landers go on as
  * zombies, or stop for good, so an owner may die with its stream, and a power cut is all of them stopping.
- * Any request or receipt may be delayed for ever, or repeated. An owner has one batch under way. It sends that to
- * any of its grant's streams, or to several, and may store it in the log's own stripes at any moment.
+ * Any request or receipt may be delayed for ever, or repeated. An owner has up to DEPTH batches under way. It sends
+ * each to any of its grant's streams, or to several, in any order, and may store them in the log's own stripes at any moment.
  * The first owner may end its grant and make another. An heir may serve only reads, as below full width.
  * With LOSS, an operator may give up what stream 0 held. With STOPS, an owner may stop and tell etcd that its grant
  * is spent, which etcd may forget.
@@ -16,6 +16,7 @@
  *   nothing_lost    An entry that was acknowledged or shown is at its position in every later owner's log,
  *                   unless an heir has reported a loss. So is none of a former owner's that came too late.
  *   no_stale_read   A read or a write that begins after an heir serves never succeeds at a former owner.
+ *   no_false_loss   No batch that an heir finds claims more to be committed than the heir has, unless a stream lost data.
  *   no_fork         A shipped entry is at its position in every later owner's log, unless an heir has reported a loss.
  *   peer_not_ahead  An owner's read has every shipped entry. So has the end that it compares with a peer's.
  *
@@ -37,7 +38,11 @@
  *   LOSS_IN_MEMORY    only the lander that gave the data up does, as if it served only reads (with LOSS)
  *   OPEN_AFTER_LOSS   a grant forgets a stream's loss without storing first (with LOSS)
  *   SPENT_UNSTORED    an owner calls its grant spent before it has stored what landed (with STOPS)
- * And with WAYBILLS:
+ * And with a DEPTH of 2:
+ *   SHOW_EARLY        an owner answers a batch on its own receipt, before the batch that it follows is committed
+ *   CLAIM_ALL         a batch that was sent ahead claims that all before it are committed, as 0.4.1 takes it to
+ *   RECEIPT_KEPT      a receipt that came while its grant was in use still counts when its batch is shown later
+ * And with WAYBILLS, which need a DEPTH of 1:
  *   SHIP_EARLY        a lander ships a batch while it commits it
  *   SHIP_CLOSED       it ships one whose grant was closed during the commit
  *   SHIP_REPLAYED     a stream's heir ships what it finds
@@ -67,6 +72,9 @@
 #endif
 #ifndef GRANTS
 #define GRANTS 2
+#endif
+#ifndef DEPTH
+#define DEPTH 1 /* or 2 */
 #endif
 #define LANDERS (STREAMS + EPOCHS - 1)
 #define StreamOf(l) ((l) < EPOCHS -> 0 : (l) - EPOCHS + 1)
@@ -100,6 +108,7 @@ byte grants, maker[GRANTS + 1];
 byte sent[STREAMS], receipts;
 byte opening[LANDERS]; /* grants */
 byte freed;            /* batches */
+byte ahead;            /* those that were sent before the one that they follow was shown */
 
 /* Each lander's memory. */
 byte held[LANDERS], committing[LANDERS], open[LANDERS], obeyed[LANDERS];
@@ -108,11 +117,14 @@ byte held[LANDERS], committing[LANDERS], open[LANDERS], obeyed[LANDERS];
 mtype = { Waiting, Writing, Reading, Closed };
 mtype doing[OWNERS] = Waiting;
 byte shown[OWNERS], live[OWNERS], streams[OWNERS], pulled[OWNERS], heard[OWNERS];
-bool busy[OWNERS], stale[OWNERS], told[OWNERS], must_store[OWNERS];
+byte busy[OWNERS];  /* how many batches are under way */
+byte stale[OWNERS]; /* the positions that began after an heir served */
+byte kept[OWNERS];  /* only with RECEIPT_KEPT */
+bool told[OWNERS], must_store[OWNERS];
 bool billed[OWNERS]; /* the batch under way has left with a waybill */
 
 byte i, entry;
-bool nothing_lost, no_stale_read, no_fork, peer_not_ahead;
+bool nothing_lost, no_stale_read, no_false_loss, no_fork, peer_not_ahead;
 
 inline Require(property, holds) { property = (holds); assert(property); property = false }
 
@@ -139,9 +151,9 @@ inline Ship(b) {
 }
 
 inline Acknowledge(o) {
-  Require(no_stale_read, !stale[o]);
+  Require(no_stale_read, !Has(stale[o], shown[o]));
   Show(o, shown[o], o + 1);
-  shown[o]++; busy[o] = false; billed[o] = false
+  shown[o]++; busy[o]--; billed[o] = false
 }
 
 inline StoreThrough(o, last) {
@@ -242,6 +254,9 @@ proctype Pair(byte o; byte l) {
        billed[o] = true;
 #endif
        sent[StreamOf(l)] = sent[StreamOf(l)] | Bit(Batch(live[o], shown[o])) }
+  :: d_step { doing[o] == Writing && busy[o] == 2 && live[o] && Has(opening[l], live[o]) ->
+       ahead = ahead | Bit(Batch(live[o], shown[o] + 1));
+       sent[StreamOf(l)] = sent[StreamOf(l)] | Bit(Batch(live[o], shown[o] + 1)) }
   :: d_step { doing[o] == Waiting && MayCollect(o) && Has(named, StreamOf(l)) && Proves(l) && o >= obeyed[l] ->
        obeyed[l] = o;
 #ifndef NO_CLOSE
@@ -278,6 +293,12 @@ inline FindNext(o) {
 #endif
 }
 
+#ifdef CLAIM_ALL
+#define Claims(b) ((b) % POSITIONS)
+#else
+#define Claims(b) ((b) % POSITIONS - Has(ahead, b))
+#endif
+
 /* Moving the pointer stores what has landed and ends the grant, unless the heir serves only reads. */
 inline Inherit(o, role) {
   reported = reported || told[o]; doing[o] = role; serving = o; shown[o] = stored;
@@ -291,6 +312,8 @@ inline Inherit(o, role) {
   od;
   for (i : 0 .. POSITIONS - 1) {
     Require(nothing_lost, reported || acked[i] == 0 || (i < shown[o] && (i >= stored || log[i] == acked[i])));
+    Require(no_false_loss,
+            reported || spent || !granted || !Has(pulled[o], Batch(granted, i)) || Claims(Batch(granted, i)) <= shown[o]);
     Require(no_fork, reported || shipped[i] == 0 || (i < shown[o] && (i >= stored || log[i] == shipped[i])))
   }
   if :: role == Writing -> spent = false; granted = 0; named = 0; since = 0; freed = Bit(grants * POSITIONS) - 1 :: else fi;
@@ -345,7 +368,15 @@ inline MakeGrant(o, set) {
 
 proctype Owner(byte o) {
   do
-  :: d_step { Writes(o) && !busy[o] && shown[o] < POSITIONS -> busy[o] = true; stale[o] = serving > o }
+  :: d_step { Writes(o) && busy[o] < DEPTH && shown[o] + busy[o] < POSITIONS ->
+       stale[o] = stale[o] | (serving > o -> Bit(shown[o] + busy[o]) : 0); busy[o]++ }
+#ifdef SHOW_EARLY
+  :: d_step { busy[o] == 2 && live[o] && Has(receipts, Batch(live[o], shown[o] + 1)) -> acked[shown[o] + 1] = o + 1 }
+#endif
+#ifdef RECEIPT_KEPT
+  :: d_step { busy[o] == 2 && live[o] && Has(receipts, Batch(live[o], shown[o] + 1)) -> kept[o] = Bit(shown[o] + 1) }
+  :: d_step { busy[o] && Has(kept[o], shown[o]) -> Acknowledge(o) }
+#endif
   :: d_step { busy[o] && Counted(o) && Has(receipts, Batch(Counted(o), shown[o])) -> Acknowledge(o) }
   :: d_step { busy[o] && o == owner -> StoreThrough(o, shown[o] + 1); Acknowledge(o) }
   :: d_step { Writes(o) && o == owner && stored < shown[o] -> StoreThrough(o, shown[o]); skip }

@@ -1,7 +1,7 @@
 /* Which commits and rounds may prove a read: the rules of ownership_proof.cc. docs/internals/testing.md says how to run it.
  *
- * An owner makes COMMITS commits, one at a time, each in its own stripes or at a lander. Beside them it asks its holders in
- * ROUNDS rounds. Two reads arrive at any step, and each is answered once something that began after it has succeeded.
+ * An owner makes COMMITS commits, each in its own stripes or at a lander: one at a time, or with AHEAD two side by side.
+ * Beside them it asks its holders in ROUNDS rounds. Two reads arrive at any step, and each is answered once something that began after it has succeeded.
  * At any step an heir fences the holders and closes the grant, in either order, and then acknowledges a write.
  * Any step may be delayed for any time, which covers pauses. No step reads a clock.
  * No read that arrived after the heir's write may be answered.
@@ -16,7 +16,13 @@
  * Assumed: a quorum of the holders is one flag (takeover.pml, vouching.pml), and so is the grant (own_grant.pml).
  */
 
+#ifdef AHEAD
+#define COMMITS 1 /* each */
+#define DEPTH 2
+#else
 #define COMMITS 3
+#define DEPTH 1
+#endif
 #define ROUNDS 2
 
 bool fenced, closed, heir_wrote;
@@ -33,7 +39,7 @@ active proctype Heir() {
   heir_wrote = true
 }
 
-active proctype Committer() {
+active [DEPTH] proctype Committer() {
   byte commits, began;
   bool counts;
   do

@@ -125,6 +125,8 @@ Plan DrawPlan(sim::Rng& rng) {
   }
   plan.options.open_log.store_interval = rng.OneOf<Duration>({20ms, 500ms, 500ms, 3s});
   if (plan.options.open_log.store_interval != 3s) plan.options.open_log.warm_from_entries = 1;
+  // Commits then outlast the tick, so logs send batches ahead.
+  if (plan.options.open_log.store_interval == 20ms) plan.options.open_log.commit_interval = 20us;
   // Nodes then get streams of their own, and lose them, as their logs come and go.
   if (plan.options.blocks.journal_bytes == 8 * kKiB) plan.options.busy_bytes_per_second = 200;
   if (rng.Chance(0.02)) {

@@ -28,6 +28,8 @@ Plan StreamStory::DrawPlan(sim::Rng& rng) {
   open_log.store_interval = rng.OneOf<Duration>({3s, 15s, 15s});
   open_log.heartbeat_interval = rng.OneOf<Duration>({1s, 24h, 24h, 24h});
   open_log.extent_bytes = rng.OneOf<size_t>({16 * kKiB, kMiB});
+  // Commits then outlast the tick, so logs send batches ahead.
+  if (open_log.extent_bytes == kMiB) open_log.commit_interval = 20us;
   plan.expiring_share = rng.OneOf({0.0, 0.0, 0.2});
   return plan;
 }

@@ -81,11 +81,13 @@ OWN_HEDGES = "--model=own_grant EPOCHS=1 GRANTS=1"
 OWN_REGRANTS = "--model=own_grant EPOCHS=1 POSITIONS=1"
 OWN_HEIRS = "--model=own_grant POSITIONS=1 STREAMS=1 OWNERS=3"
 OWN_STOPS = f"{OWN_HEIRS} EPOCHS=1 STOPS"
+OWN_AHEAD = f"{OWN_HEDGES} DEPTH=2"
 
 
-@pytest.mark.parametrize(
-    "defines", [OWN_LOSS, OWN_OLD_LOSS, OWN_HEDGES, OWN_REGRANTS, OWN_HEIRS, OWN_STOPS]
-)
+@pytest.mark.parametrize("defines", [
+    OWN_OLD_LOSS, OWN_REGRANTS, OWN_HEIRS, OWN_STOPS, OWN_AHEAD, f"{OWN_LOSS} DEPTH=2",
+    "--model=own_grant EPOCHS=1 STREAMS=1 DEPTH=2 STOPS",
+    "--model=own_grant EPOCHS=1 STREAMS=1 GRANTS=1 OWNERS=3 DEPTH=2"])
 def test_own_grants_hold(defines):
     assert "no property fails" in check(defines)
 
@@ -110,7 +112,16 @@ def test_own_grants_hold(defines):
         f"{OWN_HEIRS} ANY_GRANT",
         f"{OWN_HEIRS} ABSORB_LATE",
         f"{OWN_STOPS} SPENT_UNSTORED",
+        f"{OWN_AHEAD} RECEIPT_KEPT",
     ],
 )
 def test_weakened_own_grants_fail(defines):
     assert "nothing_lost fails" in check(defines)
+
+
+def test_a_batch_that_was_sent_ahead_is_answered_only_after_the_one_before():
+    assert "no_stale_read fails" in check(f"{OWN_AHEAD} SHOW_EARLY")
+
+
+def test_a_batch_that_was_sent_ahead_must_say_so():
+    assert "no_false_loss fails" in check(f"{OWN_AHEAD} CLAIM_ALL")

@@ -5,8 +5,9 @@ import pytest
 from test_model import check
 
 
-def test_no_former_owner_answers():
-    assert "no property fails" in check("--model=read_proofs")
+@pytest.mark.parametrize("defines", ["", "AHEAD"])
+def test_no_former_owner_answers(defines):
+    assert "no property fails" in check(f"--model=read_proofs {defines}")
 
 
 @pytest.mark.parametrize("weakening", ["COMMIT_ENDED", "ROUND_ENDED", "ANY_COMMIT", "GRANT_STAYS"])

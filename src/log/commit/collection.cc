@@ -53,9 +53,16 @@ bool IsSilence(const Result<Collected>& answer) {
 
 void Collected::Add(const Piece& piece) {
   chunks.push_back(piece.chunk);
+  committed = std::max(committed.value_or(0), piece.sent_at_end.value_or(piece.chunk.first - 1));
   if (!piece.begins) return;
   if (!terms) terms.emplace();
   terms->push_back(*piece.begins);
+}
+
+Position Collected::ProvedCommitted() const {
+  if (committed) return *committed;
+  // No batch is sent ahead while the cluster may have a node of 0.4.1.
+  return chunks.empty() ? 0 : std::ranges::max(chunks, {}, &Chunk::first).first - 1;
 }
 
 Task<Collected> CollectOnce(Cluster& cluster, Collect request) {

@@ -18,7 +18,9 @@ struct Piece {
   // The packed Term, if the chunk has the first entry of one that continues the grant's line. A log
   // gets to none of that term's entries but through this one, or through its sink.
   Added<Bytes> begins;
-  HARBOR_FIELDS(log, grant, raw_bytes, chunk, begins);
+  // From level 4, where the log ended when it was sent, if the batch before was still under way.
+  Added<Position> sent_at_end;
+  HARBOR_FIELDS(log, grant, raw_bytes, chunk, begins, sent_at_end);
 };
 
 // A piece on its way into a stream. Whoever makes one vouches that its chunk can be read.
@@ -57,9 +59,12 @@ struct Collected {
   bool writable = false;
   Mishaps mishaps;
   Added<std::vector<Bytes>> terms;  // That those chunks begin, as Piece has them.
+  Added<Position> committed;        // See ProvedCommitted. A lander of 0.4.1 does not set it.
+  HARBOR_FIELDS(context, open, chunks, is_void, unsure, writable, mishaps, terms, committed);
 
   void Add(const Piece& piece);
-  HARBOR_FIELDS(context, open, chunks, is_void, unsure, writable, mishaps, terms);
+  // How far the log was committed when the last of the chunks was sent under an own grant.
+  Position ProvedCommitted() const;
 };
 
 // Fetches what has landed under a grant, frees what the log has stored, and opens or closes the

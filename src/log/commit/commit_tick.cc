@@ -17,6 +17,7 @@ constexpr Duration kLongestStretched = 16ms;
 // only lower their rate. Finding that out again costs them a few long ticks.
 constexpr int kMostQuietCommits = 3;
 constexpr int kShortBatches = 128;
+constexpr Duration kSlowFetch = 4ms;
 
 }  // namespace
 
@@ -82,10 +83,27 @@ Duration CommitTick::Period() const {
   return period;
 }
 
+// Rows that take longer than any lead would make all of a tick's jobs wait for the next.
+CommitTick::Reading CommitTick::NextReading(Instant batch_at, Duration usual_fetch) const {
+  if (!Fetches() || usual_fetch <= kSlowFetch) return {batch_at - FetchLead(), Period()};
+  return {SiteTickAfter(Now(), Period() / 2), Period() / 2};
+}
+
 Instant CommitTick::Due(size_t waiting_bytes) {
   if (load_->paced_batches == 0 || shortest_ == 0s) return {};
   if (!due_) due_ = SiteTickAfter(Now(), Period());
   return waiting_bytes < kEnoughBytes ? *due_ : std::min(*due_, last_batch_ + shortest_);
+}
+
+Instant CommitTick::DueAhead(size_t waiting_bytes) {
+  if (!IsOutlasted() || waiting_bytes >= 4 * kEnoughBytes) return kNever;
+  // Each batch costs messages, and each further one under way saves less time.
+  Duration gap = Period();
+  while (2 * gap <= std::min(*load_->usual_commit, kLongestStretched)) {
+    gap *= 2;
+  }
+  // Just after its last batch, even a busy log has little.
+  return SiteTickAfter(std::max(Due(0) - Period() / 2, last_batch_ + gap / 2), gap);
 }
 
 }  // namespace harbor

@@ -50,12 +50,23 @@ class CommitTick {
   // Each is a multiple of the shorter ones.
   Duration Period() const;
   bool stretched() const { return load_->paced_batches > 0 && Period() > shortest_; }
+  // Whether a usual commit takes longer than the tick, though that has stretched.
+  bool IsOutlasted() const { return stretched() && *load_->usual_commit > Period(); }
   // Whether the next batch is unlikely to start before its tick, and can take jobs that come then.
   bool awaits_tick() const { return stretched() && !was_full_; }
   // How long before the tick those must come, so that their rows are fetched by then.
   Duration FetchLead() const { return Fetches() ? Period() / 4 : 0s; }
+  // When connections should next be read, and how soon after that again.
+  struct Reading {
+    Instant at;
+    Duration period;
+  };
+  Reading NextReading(Instant batch_at, Duration usual_fetch) const;
   // Call it as soon as a job is ready.
   Instant Due(size_t waiting_bytes);
+  // The same, for a log that need not wait for its last commit. kNever unless commits outlast the
+  // tick and the batch is small, so a log commits no more often than if they were quick.
+  Instant DueAhead(size_t waiting_bytes);
 
  private:
   bool Fetches() const { return load_->fetched_at && Now() < *load_->fetched_at + 1s; }

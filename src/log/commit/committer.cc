@@ -6,6 +6,10 @@ namespace harbor {
 namespace {
 
 constexpr size_t kMostParts = 256;
+// As many ticks as this outlast a hedge.
+constexpr size_t kMostUnderWay = 8;
+// Behind a commit that is stuck, a write that has not left can still be refused for certain.
+constexpr Duration kStuckCommit = 250ms;
 // Worth a commit whatever the pace.
 constexpr size_t kUnpacedBytes = 512 * kKiB;
 // A stall says nothing about the commits after it.
@@ -60,6 +64,7 @@ Future<> Committer::Add(const Place& place, Part part) {
   }
   Waiting& waiting = parts_.emplace_back(std::move(part));
   if (!waiting.ready()) scope_.Spawn(Compress(waiting.part));
+  SendAhead();
   ready_.Notify();
   return waiting.done;
 }
@@ -68,6 +73,7 @@ Future<> Committer::Add(const Place& place, Part part) {
 Task<> Committer::Compress(Part& part) {
   part.chunk = co_await BlockingIf(part.run->entries.size() > kInlineBytes,
                                    [run = part.run] { return CompressedChunk(*run); });
+  SendAhead();
   ready_.Notify();
 }
 
@@ -77,55 +83,111 @@ Task<> Committer::AwaitIdle() {
   }
 }
 
+bool Committer::GatherReady() {
+  for (size_t i = parts_under_way_ + next_.parts; i < parts_.size() && parts_[i].ready(); ++i) {
+    ++next_.parts;
+    Part& part = parts_[i].part;
+    if (!part.run) continue;
+    next_.bytes += part.run->entries.size();
+    next_.batch.push_back({std::move(*part.chunk), part.run});
+  }
+  return next_.parts > 0;
+}
+
+bool Committer::HasPlaceAhead() const {
+  if (!under_way_.empty() && Now() >= under_way_.front().began_at + kStuckCommit) return false;
+  const LandingPath* path = entries_.landing_path();
+  return under_way_.size() < kMostUnderWay && path != nullptr && path->TakesBatchesAhead();
+}
+
+void Committer::OfferNext() {
+  LandingPath* path = entries_.landing_path();
+  if (path == nullptr || next_.batch.empty() || context_.closed()) return;
+  next_.sent = path->Offer(next_.batch, bytes_under_way_);
+}
+
+void Committer::BeginNext() {
+  for (size_t i = 0; i < next_.parts; ++i) {
+    Part& part = parts_[parts_under_way_ + i].part;
+    if (part.on_start && !context_.closed()) part.on_start();
+    if (part.run) next_patched_bytes_ -= std::exchange(part.run, nullptr)->patched_bytes;
+  }
+  parts_under_way_ += next_.parts;
+  bytes_under_way_ += next_.bytes;
+  next_commit_bytes_ -= next_.bytes;
+  last_commit_bytes_ = next_.bytes;
+  next_.moment = proof_.NextMoment();
+  next_.began_at = Now();
+  under_way_.push_back(std::exchange(next_, {}));
+  moved_.Notify();
+}
+
+// What the path declines waits for the others, and then shares a stripe with all that has come.
+void Committer::SendAhead() {
+  if (under_way_.empty() || !parts_.back().part.may_go_ahead) return;
+  if (!HasPlaceAhead() || !GatherReady()) return;
+  OfferNext();
+  if (next_.sent) BeginNext();
+}
+
 Task<> Committer::Run() {
   for (Instant began = Instant::min();;) {
-    while (parts_.empty() || !parts_.front().ready()) {
+    while (!GatherReady()) {
       co_await ready_.Wait();
     }
     while (Now() < began + pace_ && next_commit_bytes_ < kUnpacedBytes && room() > 0) {
       co_await ready_.Wait(began + pace_);
     }
     began = Now();
-    co_await CommitReady();
+    GatherReady();
+    OfferNext();
+    BeginNext();
+    // Only a commit that has not begun is sure to take no effect.
+    if (context_.closed()) EndFirst(Error(Fault::kNotOwner, "the log is moving"));
+    while (!under_way_.empty()) {
+      co_await FinishFirst();
+      SendAhead();
+    }
   }
 }
 
-Task<> Committer::CommitReady() {
-  std::vector<Chunk> chunks;
-  std::vector<RunPtr> runs;
-  size_t count = 0;
-  last_commit_bytes_ = 0;
-  for (; count < parts_.size() && parts_[count].ready(); ++count) {
-    Part& part = parts_[count].part;
-    if (part.on_start && !context_.closed()) part.on_start();
-    if (!part.run) continue;
-    last_commit_bytes_ += part.run->entries.size();
-    next_patched_bytes_ -= part.run->patched_bytes;
-    chunks.push_back(std::move(*part.chunk));
-    runs.push_back(std::move(part.run));
+Task<> Committer::FinishFirst() {
+  Commit& first = under_way_.front();
+  if (first.batch.empty()) co_return EndFirst(co_await Try(proof_.Prove()));
+  const bool is_confirmed = first.sent && co_await first.sent->is_confirmed.Get();
+  const bool has_landed = is_confirmed && entries_.landing_path()->Counts(first.sent->under);
+  // A stripe takes the later batches too, which may be as late as this one.
+  const size_t count = has_landed ? 1 : under_way_.size();
+  std::vector<Unpacked> batch;
+  for (size_t i = 0; i < count; ++i) {
+    std::ranges::move(std::exchange(under_way_[i].batch, {}), std::back_inserter(batch));
   }
-  next_commit_bytes_ -= last_commit_bytes_;
-  moved_.Notify();
-
-  Result<> outcome = Done{};
-  if (context_.closed()) {
-    outcome = Error(Fault::kNotOwner, "the log is moving");
-  } else if (runs.empty()) {
-    outcome = co_await Try(proof_.Prove());
+  const Position last = batch.back().run->last;
+  if (has_landed) {
+    HARBOR_CHECK(batch.front().run->first == entries_.last() + 1);
+    entries_.Absorb(std::move(batch));
   } else {
-    const Instant start = Now();
-    const Position last = runs.back()->last;
-    const uint64_t began = proof_.NextMoment();
-    // Committing at full width proves ownership too.
-    co_await entries_.Append(std::move(chunks), std::move(runs));
-    HARBOR_CHECK(entries_.last() >= last);
-    if (on_commit) on_commit(began, Now() - start);
-    commit_time_ += (std::min(Now() - start, kLongestCountedCommit) - commit_time_) / 8;
+    co_await entries_.Append(std::move(batch));
   }
-  for (; count > 0; --count) {
+  HARBOR_CHECK(entries_.last() >= last);
+  for (size_t i = 0; i < count; ++i) {
+    const Duration took = Now() - under_way_.front().began_at;
+    // Committing at full width proves ownership too.
+    if (on_commit) on_commit(under_way_.front().moment, took);
+    commit_time_ += (std::min(took, kLongestCountedCommit) - commit_time_) / 8;
+    EndFirst(Done{});
+  }
+}
+
+void Committer::EndFirst(const Result<>& outcome) {
+  const Commit& first = under_way_.front();
+  for (size_t i = 0; i < first.parts; ++i) {
     parts_.front().done.Set(outcome);
     parts_.pop_front();
   }
+  parts_under_way_ -= first.parts;
+  bytes_under_way_ -= first.bytes;
+  under_way_.pop_front();
   moved_.Notify();
 }
 

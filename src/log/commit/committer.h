@@ -7,8 +7,10 @@
 
 namespace harbor {
 
-// Commits the runs of a log's executor or sink, in the order given. One stripe is in flight, and
-// the runs that are added meanwhile share the next.
+// Commits the runs of a log's executor or sink, in the order given. One stripe of the log's own is
+// in flight, and the runs that are added meanwhile share the next. But runs that suit the landing
+// path are sent ahead, while earlier commits are under way. They may land in any order, and each is
+// shown only after all before it. See journal/batches-ahead.md.
 class Committer {
  public:
   // Keeps the log's turn, for as long as any copy exists.
@@ -18,6 +20,7 @@ class Committer {
     RunPtr run;                      // Null for work that only rests on the runs before it.
     std::optional<Chunk> chunk;      // How to store it. By default it is compressed.
     std::function<void()> on_start;  // Before this is called, nothing of it can take effect.
+    bool may_go_ahead = false;       // Whether that is worth a message of its own.
   };
 
   // `turn` is held by whoever is adding to the log or changing who may. A commit may take
@@ -42,6 +45,8 @@ class Committer {
   bool idle() const { return parts_.empty(); }
   // Where the log will end once all that was added is committed.
   Applied end() const { return added_.position > entries_.last() ? added_ : entries_.end(); }
+  // Whether a small run that was added now would be likely to leave at once.
+  bool SendsAhead() const { return next_.batch.empty() && HasPlaceAhead(); }
   // How many bytes of entries would fill the next commit.
   size_t room() const;
   size_t last_commit_bytes() const { return last_commit_bytes_; }
@@ -56,9 +61,26 @@ class Committer {
     bool ready() const { return !part.run || part.chunk; }
   };
 
+  // Parts that are committed together.
+  struct Commit {
+    size_t parts = 0;
+    std::vector<Unpacked> batch;
+    size_t bytes = 0;
+    std::optional<LandingPath::Sent> sent;
+    uint64_t moment = 0;  // The proof's, from before it began.
+    Instant began_at;
+  };
+
   Task<> Compress(Part& part);
+  // Moves the parts that are ready into `next_`, and yields whether that has any.
+  bool GatherReady();
+  bool HasPlaceAhead() const;
+  void OfferNext();
+  void BeginNext();
+  void SendAhead();
   Task<> Run();
-  Task<> CommitReady();
+  Task<> FinishFirst();
+  void EndFirst(const Result<>& outcome);
 
   LogContext& context_;
   LogEntries& entries_;
@@ -66,7 +88,11 @@ class Committer {
   Mutex& turn_;
   const size_t size_factor_;
   std::weak_ptr<const Mutex::Guard> held_;
-  std::deque<Waiting> parts_;  // Those in flight come first.
+  std::deque<Waiting> parts_;  // Those of `under_way_`, then of `next_`, and then the rest.
+  std::deque<Commit> under_way_;
+  Commit next_;
+  size_t parts_under_way_ = 0;
+  size_t bytes_under_way_ = 0;
   size_t next_commit_bytes_ = 0;
   uint64_t next_patched_bytes_ = 0;
   size_t last_commit_bytes_ = 0;  // Of the last to start.

@@ -36,24 +36,13 @@ void LogEntries::SetLandingPath(LandingPath* path) {
   landing_path_ = path;
 }
 
-Task<> LogEntries::Append(std::vector<Chunk> chunks, std::vector<RunPtr> runs) {
-  HARBOR_CHECK(!runs.empty() && chunks.size() == runs.size());
-  const Position batch_last = runs.back()->last;
-  std::vector<Unpacked> batch;
-  batch.reserve(runs.size());
-  for (size_t i = 0; i < runs.size(); ++i) {
-    HARBOR_CHECK(chunks[i].first == runs[i]->first && chunks[i].last == runs[i]->last);
-    batch.push_back({std::move(chunks[i]), std::move(runs[i])});
-  }
-  auto outcome = LandingPath::Outcome::kDeclined;
-  if (landing_path_ != nullptr) outcome = co_await landing_path_->Offer(batch);
-  if (outcome == LandingPath::Outcome::kLanded) {
-    Absorb(std::move(batch));
-    HARBOR_CHECK(last() == batch_last);
-    co_return;
-  }
+Task<> LogEntries::Append(std::vector<Unpacked> batch) {
+  HARBOR_CHECK(!batch.empty());
+  const Position batch_last = batch.back().run->last;
   // If a stream has it too, that is harmless: an heir finds the same entries in both.
   for (Unpacked& entries : batch) {
+    HARBOR_CHECK(entries.chunk.first == entries.run->first);
+    HARBOR_CHECK(entries.chunk.last == entries.run->last);
     Queue(std::move(entries));
   }
   co_await Store();

@@ -24,10 +24,10 @@ class LogEntries {
 
   // Null for none. It must be taken away before it is destroyed, and no other is set meanwhile.
   void SetLandingPath(LandingPath* path);
-  // Commits `chunks`, each of which holds the run at its place in `runs`. One call at a time.
-  // They go by the landing path if that takes them, and otherwise in the log's own stripes. Entries
-  // that have been absorbed meanwhile are skipped. If it throws, they may be committed or not.
-  Task<> Append(std::vector<Chunk> chunks, std::vector<RunPtr> runs);
+  LandingPath* landing_path() const { return landing_path_; }
+  // Commits them in the log's own stripes. One call at a time. Entries that have been absorbed
+  // meanwhile are skipped. If it throws, they may be committed or not.
+  Task<> Append(std::vector<Unpacked> batch);
   // Shows entries that are committed in a landing stream, and stores them soon. They must follow
   // on, and may overlap what the log has.
   void Absorb(std::vector<Unpacked> landed);

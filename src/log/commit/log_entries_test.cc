@@ -15,13 +15,12 @@ TEST(LogEntries, ReadsPartOfAStripeThatUnpacksToALot) {
   Bytes entry;
   AppendEffect(effects, {.kind = EffectKind::kPutString, .key = "k", .value = Bytes(kMiB, 'x')});
   AppendEntry(entry, 1, effects);
-  std::vector<Chunk> chunks;
-  std::vector<RunPtr> runs;
+  std::vector<Unpacked> batch;
   for (Position position = 1; position <= kEntries; ++position) {
-    runs.push_back(std::make_shared<const harbor::Run>(ParseRun(position, entry)));
-    chunks.push_back(CompressedChunk(*runs.back()));
+    const auto run = std::make_shared<const harbor::Run>(ParseRun(position, entry));
+    batch.push_back({CompressedChunk(*run), run});
   }
-  rig.world.Run(log->entries.Append(std::move(chunks), std::move(runs)));
+  rig.world.Run(log->entries.Append(std::move(batch)));
   log->entries.Forget(kEntries);
 
   for (Position next = 1; next <= kEntries;) {
@@ -45,7 +44,7 @@ TEST(LogEntries, StoresNothingBehindAStripeThatWasFenced) {
     AppendEntry(entry, 1, "");
     const auto append = [&](Position position) {
       const auto run = std::make_shared<const harbor::Run>(ParseRun(position, entry));
-      return rig.world.Attempt(entries.Append({PlainChunk(*run)}, {run}));
+      return rig.world.Attempt(entries.Append({{PlainChunk(*run), run}}));
     };
     ASSERT_TRUE(append(1).ok());
 

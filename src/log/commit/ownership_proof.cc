@@ -66,6 +66,8 @@ void OwnershipProof::NoteCommit(uint64_t began, Duration took) {
 
 bool OwnershipProof::ExpectsCommitBy(Instant time) const {
   const Instant ends = last_commit_began_ + commit_gap_ + commit_time_;
+  // Commits may overlap, and one that has begun already proves nothing.
+  if (Now() + commit_time_ > time) return false;
   return commit_gap_ < kLongestSteadyGap && ends <= time && Now() < ends + commit_gap_;
 }
 

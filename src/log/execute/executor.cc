@@ -96,8 +96,11 @@ Future<Position> Executor::Submit(std::shared_ptr<Job> job) {
   gate_.Add(std::move(waiting), shares_);
   if (!fetcher_.empty()) tick_.NoteFetch();
   if (tick_.awaits_tick() && waiting_.bytes() < CommitTick::kEnoughBytes) {
-    job->starts_at = tick_.Due(0) - tick_.FetchLead();
-    job->tick = tick_.Period();
+    const Instant ahead = NextBatchAhead();
+    const CommitTick::Reading next =
+        tick_.NextReading(ahead != kNever ? ahead : tick_.Due(0), fetcher_.usual_time());
+    job->starts_at = next.at;
+    job->tick = next.period;
     input_held_ = true;
   }
   return done;
@@ -181,9 +184,17 @@ Instant Executor::NextBatchAt() {
   }
   if (WhyNotWritable()) return {};
   const Instant due = tick_.Due(waiting_.bytes());
-  if (uncommitted_.empty()) return due;
+  const Instant ahead = NextBatchAhead();
+  if (uncommitted_.empty()) {
+    // It keeps in step with the node's other logs, so that they share a message.
+    return ahead != kNever && waiting_.bytes() < CommitTick::kEnoughBytes ? ahead : due;
+  }
   if (waiting_.bytes() >= std::max(kRunAheadBytes, committer_.last_commit_bytes() / 3)) return {};
-  return waiting_.AllBrief() ? kNever : due;
+  return ahead != kNever || waiting_.AllBrief() ? ahead : due;
+}
+
+Instant Executor::NextBatchAhead() {
+  return committer_.SendsAhead() ? tick_.DueAhead(waiting_.bytes()) : kNever;
 }
 
 bool Executor::HasJobToRun() {
@@ -360,7 +371,8 @@ Task<> Executor::CommitAndAnswer(Committer::Place place, RunPtr run, Instant sho
   };
   const Instant began = Now();
   const Position last = run ? run->last : 0;
-  const Future<> committed = committer_.Add(place, {.run = std::move(run), .on_start = on_start});
+  const Future<> committed = committer_.Add(
+      place, {.run = std::move(run), .on_start = on_start, .may_go_ahead = tick_.IsOutlasted()});
   const Result<> certain = co_await committed.Outcome();
   tick_.NoteCommit(Now() - began);
   if (certain.ok() && last != 0 && !started.empty()) co_await departures_.Await(last);

@@ -46,6 +46,7 @@ class Executor {
   Task<> Run();
   Task<> WaitForWork();
   Instant NextBatchAt();
+  Instant NextBatchAhead();
   bool HasJobToRun();
   bool NeedsHeartbeat() const { return needed_time_ms_ > committer_.end().time_ms; }
   Task<> AwaitIntake();

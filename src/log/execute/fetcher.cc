@@ -28,6 +28,8 @@ constexpr size_t kMostReadsAtOnce = 8;
 constexpr size_t kNodeHeldBytes = 32 * kMiB;
 constexpr size_t kMostHeldBytes = 8 * kMiB;
 constexpr Duration kRoomCheckInterval = 2ms;
+// A stall says nothing about the fetches after it.
+constexpr Duration kLongestCountedFetch = 20ms;
 
 }  // namespace
 
@@ -167,6 +169,7 @@ Task<> Fetcher::ReadCold() {
     const Instant began = Now();
     if (!is_light || !co_await FetchOnLoop(group)) co_await Fetch(group, Reach::kAll);
     NoteStageSince("row_fetch", began);
+    usual_time_ += (std::min(Now() - began, kLongestCountedFetch) - usual_time_) / 16;
     for (Held* held : group.jobs) {
       Release(*held, group.lot);
     }

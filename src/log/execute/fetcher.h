@@ -22,6 +22,8 @@ class Fetcher {
   // Brings the blocks of these rows into the cache, unless it is busy with such.
   void Warm(std::vector<Bytes> row_keys);
   bool empty() const { return senders_.empty(); }
+  // Of a fetch, of late.
+  Duration usual_time() const { return usual_time_; }
   // The position after which changes must be remembered for the fetched rows to be of use. It
   // gives up on those that would keep too much in memory.
   Position OldestFetch();
@@ -100,6 +102,7 @@ class Fetcher {
   Line cold_;
   std::vector<std::weak_ptr<Lot>> lots_;
   const std::shared_ptr<std::atomic<size_t>> held_bytes_ = std::make_shared<std::atomic<size_t>>();
+  Duration usual_time_{};
   Scope looking_;
   Scope reading_;
   Scope warming_;

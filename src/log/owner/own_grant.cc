@@ -53,29 +53,39 @@ OwnGrant::OwnGrant(LogContext& context, Directory& directory, LogEntries& entrie
 
 OwnGrant::~OwnGrant() { entries_.SetLandingPath(nullptr); }
 
-Task<LandingPath::Outcome> OwnGrant::Offer(std::span<const Unpacked> batch) {
+// An heir of 0.4.1 would take the gap before such a batch for a loss.
+bool OwnGrant::TakesBatchesAhead() const {
+  return !open_.empty() && directory_.state().settings.level >= FormatLevel::kContinuity;
+}
+
+std::optional<LandingPath::Sent> OwnGrant::Offer(std::span<const Unpacked> batch,
+                                                 size_t bytes_before) {
   if (!in_use_ && settled_ && !Wanted().empty()) Wake();
-  if (open_.empty() || directory_.rests() || !SuitsAStream(batch)) co_return Outcome::kDeclined;
+  if (open_.empty() || directory_.rests() || !SuitsAStream(batch, bytes_before)) return {};
   HARBOR_CHECK(in_use_ == grant().id && grant().is_own());
   HARBOR_CHECK(std::ranges::all_of(open_, [this](LogId stream) { return grant().Names(stream); }));
-  const GrantId under = *in_use_;
-  // It is one piece, so that any piece proves all entries before it committed.
-  NewPiece piece{.piece = {.log = context_.claim.log(), .grant = under, .chunk = OneChunk(batch)},
-                 .stored = entries_.stored()};
-  HARBOR_CHECK(piece.piece.chunk.first == entries_.last() + 1);
+  // It is one piece, so that it lands whole or not at all.
+  NewPiece piece{
+      .piece = {.log = context_.claim.log(), .grant = *in_use_, .chunk = OneChunk(batch)},
+      .stored = entries_.stored()};
+  if (piece.piece.chunk.first != entries_.last() + 1) {
+    HARBOR_CHECK(piece.piece.chunk.first > entries_.last() && TakesBatchesAhead());
+    piece.piece.sent_at_end = entries_.last();
+  }
   for (const auto& [chunk, run] : batch) {
     piece.piece.raw_bytes += run->entries.size();
     piece.has_effects = piece.has_effects || HasEffects(run->entries);
   }
   context_.node->sender->SetHasManyLogs(context_.node->HasManyLogs());
-  const Future<bool> landed = context_.node->sender->Send(std::move(piece), open_);
-  const bool is_confirmed = co_await landed.Get();
-  HARBOR_CHECK(!in_use_ || in_use_ == grant().id);
-  const bool counts = in_use_ == under && !directory_.rests() && is_confirmed;
-  co_return counts ? Outcome::kLanded : Outcome::kUnconfirmed;
+  return Sent{*in_use_, context_.node->sender->Send(std::move(piece), open_)};
 }
 
-bool OwnGrant::SuitsAStream(std::span<const Unpacked> batch) const {
+bool OwnGrant::Counts(GrantId under) const {
+  HARBOR_CHECK(!in_use_ || in_use_ == grant().id);
+  return in_use_ == under && !directory_.rests();
+}
+
+bool OwnGrant::SuitsAStream(std::span<const Unpacked> batch, size_t bytes_before) const {
   size_t bytes = 0;
   size_t raw_bytes = 0;
   const bool is_alone = NeedsCompany() && context_.node->sender->load()->paced_batches == 0;
@@ -89,7 +99,7 @@ bool OwnGrant::SuitsAStream(std::span<const Unpacked> batch) const {
   // If the log's own stripes fall behind, its writes wait for them. So it pins no stream.
   const size_t most_unstored = std::min(context_.TailBytes() / 2, kFullCommitBytes);
   return bytes <= context_.options.landing_bytes &&
-         entries_.BytesAfter(entries_.stored()) + raw_bytes <= most_unstored &&
+         entries_.BytesAfter(entries_.stored()) + bytes_before + raw_bytes <= most_unstored &&
          HasRoom(context_.cluster);
 }
 

@@ -9,7 +9,9 @@ namespace harbor {
 // at the streams that the node wants. Whenever it cannot, the log commits in its own stripes, so
 // making or ending a grant pauses no write. testkit/model/own_grant.pml checks these rules:
 //
-//  - A receipt counts only while its grant is in use, and so in the directory.
+//  - A receipt counts only if its grant is in use, and so in the directory, when its batch is
+//  shown.
+//  - A batch claims no more to be committed than was when it left.
 //  - A grant leaves the directory only once all that was shown under it is stored.
 //  - A stream is told to free only what is stored.
 //  - A grant is not used again at a stream that may have lost data since it was made.
@@ -33,8 +35,10 @@ class OwnGrant final : private LandingPath {
   using Answers = std::map<LogId, Collected>;
 
   const Grant& grant() const { return directory_.state().grant; }
-  Task<Outcome> Offer(std::span<const Unpacked> batch) override;
-  bool SuitsAStream(std::span<const Unpacked> batch) const;
+  bool TakesBatchesAhead() const override;
+  std::optional<Sent> Offer(std::span<const Unpacked> batch, size_t bytes_before) override;
+  bool Counts(GrantId under) const override;
+  bool SuitsAStream(std::span<const Unpacked> batch, size_t bytes_before) const;
   bool NeedsCompany() const;
   std::span<const LogId> Wanted() const;
   void Wake();

@@ -23,9 +23,7 @@ void Weigh(StreamsWord& word, const Grant& grant, LogId stream, const Collected&
   const Mishaps mishaps = answer.mishaps.After(grant.Since(stream));
   if (mishaps.lost_in != Epoch{}) word.lost = stream;
   if (mishaps.doubted_in != Epoch{}) word.vouched = false;
-  for (const Chunk& chunk : answer.chunks) {
-    word.committed = std::max(word.committed, chunk.first - 1);
-  }
+  word.committed = std::max(word.committed, answer.ProvedCommitted());
 }
 
 // The next directory's grant is as if made since, so that no later heir has the same doubt.
@@ -85,13 +83,13 @@ Task<StreamsWord> CollectLanded(LogContext& context, Intent intent, Inheritance&
   StreamsWord word;
   std::vector<Chunk> pool;
   LandedTerms terms;
+  std::map<LogId, Collected> heard;
   while (answers.pending() > 0) {
     if (auto answer = co_await answers.Next(Now() + kReportInterval)) {
-      Collected& collected = *answer->result;
       const auto stream = static_cast<LogId>(answer->tag);
+      Collected& collected = heard[stream] = std::move(*answer->result);
       awaited.erase(stream);
       found.streams_write &= collected.writable;
-      context.unsure.NoteAnswer(stream, collected.context, collected.unsure);
       if (state.grant.is_own()) {
         Weigh(word, state.grant, stream, collected);
       } else {
@@ -114,6 +112,13 @@ Task<StreamsWord> CollectLanded(LogContext& context, Intent intent, Inheritance&
     if (first <= found.end() && IsNewTo(state.history, state.SealedEnd().position, term)) {
       state.AddTerm(term);
     }
+  }
+  for (auto& [stream, collected] : heard) {
+    // Nobody was told of a batch behind a gap, and this log will never have it.
+    if (collected.unsure && state.grant.is_own()) {
+      std::erase_if(*collected.unsure, [&](const Chunk& one) { return one.first > found.end(); });
+    }
+    context.unsure.NoteAnswer(stream, collected.context, collected.unsure);
   }
   co_return word;
 }

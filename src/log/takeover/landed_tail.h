@@ -8,7 +8,7 @@ namespace harbor {
 struct StreamsWord {
   std::optional<LogId> lost;  // It has given up data since the grant was made.
   bool vouched = true;        // Since then, holders that ran throughout have vouched for every end.
-  Position committed = 0;     // A batch proves that all before it were.
+  Position committed = 0;     // As far as the batches prove.
 };
 
 // Whether a stream of a standby's grant may have forgotten batches, of which only the source knows.
