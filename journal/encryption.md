@@ -38,9 +38,19 @@ Sealing each part and manifest would have changed sizes that the index and the f
 
 ## Cost
 
-Not measured yet.
+Two pairs of 4 and 18 nodes ran side by side on the same 12 cores, one encrypted and one not, so that both met the same disk and the same noise. Each took `harbor bench --rate 40000 --seconds 40 --read-percent 10`, with flushes of 8 MiB so that tables were written and compacted. The machine was busy with builds.
+
+| Run | CPU seconds of both sites, plain | Encrypted | Lag p50 and p99 in ms, plain | Encrypted |
+| --- | --- | --- | --- | --- |
+| 1 | 130.7 | 131.6 | 56.3, 98 | 56.8, 100 |
+| 2 | 135.8 | 135.0 | 58.4, 115 | 58.9, 104 |
+| 3 | 135.6 | 135.6 | 58.4, 113 | 57.9, 115 |
+| 4 | 136.2 | 136.9 | 58.4, 101 | 58.9, 101 |
+
+That is -0.6 to +0.7%, and 0.5 to 1.5% on the primary alone. At this rate a write costs 84 µs, most of it for commits, so a busier pair would show a larger share.
+With incompressible values of 4 KiB, at 4,000 a second for 20 s, the CPU seconds were 84.7 and 85.6, 83.3 and 86.4, and 82.3 and 82.9. That is 0.7 to 3.7% more, and the lag's p50 of about 100 ms was 0 to 3 ms higher. Nothing was measured on separate machines.
 
 ## Left
 
-- No command changes the master key. The ring's format already holds one copy for each of several master keys.
+- `keys rewrap` leaves a ring that takes only the new master key, so the ring and the cluster's file must be deployed together. The format allows a copy for each of two.
 - RocksDB's manifest may keep the first and last key of a replaced table, under the newest data key.

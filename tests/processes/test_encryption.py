@@ -154,6 +154,34 @@ def test_nodes_ask_the_key_service_only_when_they_start(init_site, tmp_path):
     assert (tmp_path / "asked").read_text() == "\n"
 
 
+def test_the_master_key_changes_while_nodes_run(init_site, tmp_path):
+    site = init_site("one", *SMALL_SITE, "--encrypt").start_all()
+    values = plant(site.client(), 100)
+    master, old = tmp_path / "one-keys" / "master.key", tmp_path / "old.key"
+    shutil.copy(master, old)
+    assert "still names" in site.run("keys", "rewrap", "--old-key-file", old, expect=1).stderr
+    master.write_text(secrets.token_hex(32))
+    site.run("keys", "rewrap", "--old-key-file", old)
+    site.wait_all_up()
+    site.run("keys", "rotate")
+    for node in site.processes("node"):
+        site.kill(node["name"])
+        site.start(node)
+    site.wait_serving()
+    assert site.client().pipeline([("GET", key) for key in values]) == list(values.values())
+
+
+def test_recover_with_an_old_ring_fences_no_log(init_site, tmp_path):
+    site = init_site("one", *SMALL_SITE, "--encrypt").start_all()
+    site.wait_all_up()
+    ring = tmp_path / "one-keys" / "ring"
+    old_ring = ring.read_text()
+    site.run("keys", "rotate")
+    ring.write_text(old_ring)
+    assert "the ring here lacks it" in site.run("recover", "--force", expect=1).stderr
+    plant(site.client(), 100)
+
+
 def test_it_is_turned_on_and_rotated_under_load_and_a_customer_is_erased(start_pair, tmp_path):
     pair = start_pair(**SMALL_PAIR)
     client = pair.client("primary")
@@ -168,6 +196,8 @@ def test_it_is_turned_on_and_rotated_under_load_and_a_customer_is_erased(start_p
             assert None in keys_in_use(run)[0]
             rewrite_until_one_key(run)
         writer.wait_for_more()
+        wait_until(lambda: not any(re.search(r"\.(log|dir|table)$", path)
+                                   for path in files_with(CARD, pair.dir)), "plain blocks to go")
 
         pair.run("dr", "history", "set", "--keep", "1d")
         pair.run("dr", "branch", "create", "drill")

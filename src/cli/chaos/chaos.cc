@@ -299,7 +299,8 @@ class Chaos {
     pair_.Revive();
     const std::filesystem::path exported = pair_.folder() / "chaos-export.jsonl";
     std::filesystem::remove(exported);
-    std::vector<std::string> rejoin = {"rejoin", "--from", source_->name(), "--export", exported};
+    std::vector<std::string> rejoin = {"rejoin",   "--from", source_->name(),
+                                       "--export", exported, "--plain"};
     if (reseed) rejoin.emplace_back("--reseed");
     pair_.OnCluster(standby_->name(), rejoin);
 

@@ -265,6 +265,30 @@ class KeysUnretire : public KeysVerb {
   std::string file_;
 };
 
+class KeysRewrap : public KeysVerb {
+ public:
+  void Declare(CLI::App& app) override {
+    KeysVerb::Declare(app);
+    CLI::Option* file =
+        app.add_option("--old-key-file", old_.file, "A file with the old master key")
+            ->type_name("FILE");
+    app.add_option("--old-key-command", old_.command, "A command that prints it")->excludes(file);
+  }
+
+  int Run() override {
+    if (old_.empty())
+      Fail(Fault::kInvalid, "name the old master key with --old-key-file or --old-key-command");
+    const Config config = LoadConfig(path());
+    RewrapRing(config, ReadSecret(old_, "."));
+    fmt::print("The ring takes only the new master key. Deploy the ring and {} together.\n{}",
+               path(), WhatToKeep(config));
+    return kExitSuccess;
+  }
+
+ private:
+  SecretSource old_;
+};
+
 class KeysDecrypt : public Verb {
  public:
   void Declare(CLI::App& app) override {
@@ -323,6 +347,11 @@ const RegisterVerb<KeysUnretire> kUnretire(
     {.name = "keys unretire",
      .summary = "Put a retired key that was not destroyed back in the ring",
      .example = "harbor keys unretire -c demo/dr.toml --from old.key"});
+
+const RegisterVerb<KeysRewrap> kRewrap(
+    {.name = "keys rewrap",
+     .summary = "Encrypt the ring with the new master key that the cluster's file names",
+     .example = "harbor keys rewrap -c demo/dr.toml --old-key-file old-master.key"});
 
 const RegisterVerb<KeysDecrypt> kDecrypt(
     {.name = "keys decrypt",

@@ -6,11 +6,20 @@
 #include "cli/verbs/admin.h"
 #include "cli/verbs/verb.h"
 #include "front/config/key_files.h"
+#include "node/messages/keyring_messages.h"
 
 namespace harbor {
 namespace {
 
 constexpr Duration kServePatience = 2min;
+
+// Recovery fences the logs that still serve before it reads a directory, and so finds a key
+// missing.
+Task<> RequireKeysOfNodes(Site& site, const std::vector<Member>& nodes) {
+  for (auto& held : co_await site.CallEach(nodes, ReloadKeys{}, ClusterId{})) {
+    if (held.ok()) site.keys().ring().Require(held->in_use);
+  }
+}
 
 class RecoverVerb : public Verb {
  public:
@@ -73,6 +82,7 @@ class RecoverVerb : public Verb {
     for (const NodeConfig& node : admin.config().nodes) {
       nodes.push_back(node.AsMember());
     }
+    co_await RequireKeysOfNodes(admin.site(), nodes);
     Progress progress("recover");
     progress.Show("reading directories");
     Recovery recovery =

@@ -49,6 +49,17 @@ std::string Describe(const SecretSource& source) {
                              : source.file.string();
 }
 
+DataKeys ReplaceRing(const Config& config, const CipherKey& opener, const CipherKey& master,
+                     const std::function<void(DataKeys&)>& edit) {
+  const fs::path& path = KeysOf(config).ring;
+  ReadKeyFile(path);  // It names a missing file better than the lock would.
+  const FolderLock lock(path.parent_path());
+  DataKeys keys = ReadRing(config, opener);
+  edit(keys);
+  WritePrivateFile(path, WrapRing(keys, {&master, 1}));
+  return keys;
+}
+
 // Remembers the master key, so that a key service may be down while a node runs.
 class RingReader {
  public:
@@ -150,13 +161,16 @@ DataKeys ReadRing(const Config& config, const CipherKey& master) {
 
 DataKeys EditRing(const Config& config, const std::function<void(DataKeys&)>& edit) {
   const CipherKey master = ReadMasterKey(config);
-  const fs::path& path = KeysOf(config).ring;
-  ReadKeyFile(path);  // It names a missing file better than the lock would.
-  const FolderLock lock(path.parent_path());
-  DataKeys keys = ReadRing(config, master);
-  edit(keys);
-  WritePrivateFile(path, WrapRing(keys, {&master, 1}));
-  return keys;
+  return ReplaceRing(config, master, master, edit);
+}
+
+void RewrapRing(const Config& config, const CipherKey& old) {
+  const CipherKey master = ReadMasterKey(config);
+  if (master.id() == old.id()) {
+    Fail(Fault::kRefused, "{} still names the old master key; name the new one there first",
+         config.path.string());
+  }
+  ReplaceRing(config, old, master, [](DataKeys&) {});
 }
 
 void SaveKey(const fs::path& path, const CipherKey& key) {

@@ -35,6 +35,8 @@ DataKeys ReadRing(const Config& config, const CipherKey& master);
 
 // Changes the ring under a lock, and yields it.
 DataKeys EditRing(const Config& config, const std::function<void(DataKeys&)>& edit);
+// Makes a ring that `old` opens take the master key that the file names instead.
+void RewrapRing(const Config& config, const CipherKey& old);
 // Writes a new file that only its owner can read. Throws kRefused if it has another key.
 void SaveKey(const std::filesystem::path& path, const CipherKey& key);
 
