@@ -1,1 +1,1 @@
-harbor_layer(members USES runtime cipher TEST_USES world)
+harbor_layer(members USES runtime erasure TEST_USES world)
