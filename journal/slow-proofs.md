@@ -34,6 +34,11 @@ On the crowded machine, the promoted site's 392 calls became 14, at twice the ra
 
 **Wrong guess:** that three commits' time needs no bound. With slow disks a wait of 10 ms was then answered after more than 200.
 
+## A test that was replaced
+
+`ReadProofs.OnABusyLogAskNoHolder` failed once this met other changes to commits. Two holders had drawn the simulator's rare thread delay together, so a commit ended 10.2 ms after a read, which had asked the holders at 10 ms as it should.
+The test had passed by luck. It now allows a round only while the write that followed a read is 10 ms overdue.
+
 ## Left
 
 - A connection has one list of reads in flight, so a read first waits for the list before it. Two lists would nearly halve the price.

@@ -99,17 +99,24 @@ class ReadProofs : public testing::TestWithParam<bool> {
   };
 };
 
-TEST_P(ReadProofs, OnABusyLogAskNoHolder) {
+// A simulated thread is now and then 10 ms late, and a read waits no longer than that for a commit.
+TEST_P(ReadProofs, OnABusyLogAskNoHolderUnlessACommitIsOverdue) {
   Busy busy;
+  std::vector<std::pair<Instant, Future<Position>>> writes;  // Each follows a read.
+  const auto is_overdue = [](const auto& write) {
+    return !write.second.ready() && Now() >= write.first + 10ms;
+  };
   size_t vouches = 0;
   busy.scenario.intercept = [&](const Scenario::Message& message) {
-    vouches += message.method == "blocks.vouch" && message.from.name == busy.owner->name();
+    vouches += message.method == "blocks.vouch" && message.from.name == busy.owner->name() &&
+               message.reply == nullptr && std::ranges::none_of(writes, is_overdue);
     return Scenario::Fate{};
   };
   std::vector<Future<Position>> reads;
   for (int i = 0; i < 20; ++i) {
     reads.push_back(busy.Read());
-    busy.WriteSteadily(1);
+    writes.emplace_back(Now(), busy.Write());
+    busy.scenario.RunFor(kWriteGap);
   }
   busy.WriteSteadily(2);
   for (const Future<Position>& read : reads) {
