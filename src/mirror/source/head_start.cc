@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kProbeMargin = 10ms;
 // Longer than the peer takes to replace a silent owner.
 constexpr Duration kLongestHeadStart = 3s;
+constexpr Duration kRetryInterval = 20ms;
 // Of the log's time, before its end. A late batch has gone to both landers by then.
 constexpr int64_t kRepeatedMs = 150;
 
@@ -36,20 +37,28 @@ Task<> LandOnceLate(OpenLog& open_log, const Peer& peer, PeerLink& link,
                     const MirrorOptions& options, Instant probed_at) {
   const Applied inherited = open_log.entries.end();
   co_await SleepUntil(probed_at + link.AtLeast(link.copies().LateAlikeUntil(), 1) + kProbeMargin);
-  const Position next = co_await GuessFirstUnshipped(open_log, peer, inherited);
-  const PeerEvidence* evidence = EvidenceWithGrant(open_log, peer);
-  if (evidence == nullptr) co_return;
-  const Settings& bound = open_log.state().settings;
+  Position next = co_await GuessFirstUnshipped(open_log, peer, inherited);
   Location no_sink;
-  BatchSender sender(open_log, peer, link, options, [](Position) {});
-  co_await sender.Run({.sink = no_sink,
-                       .route = {open_log.id(), bound.id, peer.id},
-                       .filter = evidence->filter,
-                       .next = next,
-                       // The grant was used at this level.
-                       .sink_level = bound.level,
-                       .grant = evidence->used->grant,
-                       .has_sink = false});
+  BatchSender sender(open_log, peer, link, options, [&next](Position last) { next = last + 1; });
+  for (;; co_await Sleep(kRetryInterval)) {
+    const PeerEvidence* evidence = EvidenceWithGrant(open_log, peer);
+    if (evidence == nullptr) co_return;
+    const Grant& grant = evidence->used->grant;
+    // One that has just refused a batch is out of reach for a while.
+    if (!link.landers().CanTake(open_log.id(), grant.streams, Landers::Reach::kOrByDoor)) continue;
+    // It would never get past an entry that the grant does not cover.
+    if (open_log.state().history.TimesAt(next).line() != grant.term) co_return;
+    const Settings& bound = open_log.state().settings;
+    const Result<> ended = co_await Try(sender.Run({.sink = no_sink,
+                                                    .route = {open_log.id(), bound.id, peer.id},
+                                                    .filter = evidence->filter,
+                                                    .next = next,
+                                                    // The grant was used at this level.
+                                                    .sink_level = bound.level,
+                                                    .grant = grant,
+                                                    .has_sink = false}));
+    if (ended.ok()) co_return;
+  }
 }
 
 }  // namespace

@@ -11,8 +11,8 @@ namespace harbor {
 // them safe. It moves no watermark: the probe's answer does, once the peer has collected them.
 //
 // It guesses where its predecessor had come to. Too early, it repeats some entries. Too late, what
-// it lands waits beyond a gap for the usual shipping. It ends after some seconds, or at any
-// trouble. See journal/heirs-and-the-sink.md.
+// it lands waits beyond a gap for the usual shipping. It ends after some seconds.
+// See journal/heirs-and-the-sink.md.
 Task<> LandAhead(OpenLog& open_log, const Peer& peer, PeerLink& link, const MirrorOptions& options,
                  Instant probed_at);
 

@@ -58,6 +58,21 @@ TEST_P(LineAfter, NoTroubleOfTheSinksRaisesTheExposure) {
   }
 }
 
+// It then has to connect to the landers, which is still much quicker than the sink's failover.
+TEST_P(LineAfter, AnHeirWhoseDoorFailsStillLandsAhead) {
+  LandingPair pair(1);
+  auto& of_fabric = pair.world().fabric().intercept;
+  of_fabric = [usual = of_fabric](const Message& message) {
+    if (message.method == Land::kMethod && message.reply != nullptr &&
+        (message.from.site == message.to.site || Unpack<Land>(message.request).route.pass_on)) {
+      *message.reply = Error(Fault::kUnavailable, "the door is stopping");
+    }
+    return usual(message);
+  };
+  EXPECT_LE(CostOfMove(pair, GetParam(), Trouble::kPause, 2s).worst / 1ms, 300);
+  pair.Finish();
+}
+
 TEST_P(LineAfter, TheStandbyLearnsWhereItsSourceIsNow) {
   LandingPair pair(1);
   const Address before = StateOf(pair, pair.dr()).origin.addresses.at(0);
