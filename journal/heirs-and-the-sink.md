@@ -126,7 +126,8 @@ Each column below switches parts off, in a build from just before the last fixes
 | Calls take 50 ms more | 158 to 199 | 149 to 200 | 361 to 404 |
 | Paused | 545 to 553 | 540 to 551 | 543 to 558 |
 
-So lines alone gain little. The probe's grant ends the cost of slow commits, and the head start that of a slow or silent node. Without a door there is no head start, since that ends at the first batch which cannot land.
+So lines alone gain little. The probe's grant ends the cost of slow commits, and the head start that of a slow or silent node.
+In that build the head start ended at the first batch which could not land, so without a door there was none. It now tries again: with a door that refuses, the paused row is at most 300 ms, for 530.
 
 On real processes, a log's owner on the primary was stopped, and 250 ms later its owner on DR. That was `bench/stall_lag.py`'s pair at half its rate, in memory, on 12 cores of a crowded machine, in turns, twice four times.
 
@@ -136,6 +137,11 @@ On real processes, a log's owner on the primary was stopped, and 250 ms later it
 | Batches that DR's owner confirmed, of about 11,500, with the moves back | 87; 84 | 0; 0 |
 
 **The 511 was not traced.** The stopped DR node may also have been the heir's door or first lander, and a node that has shipped nothing yet hedges only after 250 ms. Or the stopped owner had writes that it had not shipped.
+
+### Planted faults
+
+Each of these was put into the code, and `line_test.cc` or the simulator's watchers caught it: continuing a line that nobody vouched for, showing entries before their term, a takeover that adds no terms, one that drops the grant for a landed term, and dropping a stream that is open, has unstored batches, or has one beyond a gap.
+Three of them passed at first, and needed better tests. The site that was put back had also lost its clock, which begins a line by itself.
 
 ### What failed
 
@@ -148,5 +154,4 @@ On real processes, a log's owner on the primary was stopped, and 250 ms later it
 
 - **The heir's watermark still waits for DR's owner,** so with both owners silent the *owner* figure is as before. A relay goes on answering for up to 5 s, since the grant is the same.
 - **DR trusts the line.** If running holders vouch wrongly, DR can mix two forks, where it used to refuse the second. The heir's next probe then reports a fork. A term's id on every piece would stop the mixing, and was left out.
-- The head start does not try again. If the heir has neither a door nor a connection to the landers, or is refused once, it waits for the probe as before.
 - A predecessor that lagged by more than 150 ms leaves a gap, and its heir's head start then gains nothing.

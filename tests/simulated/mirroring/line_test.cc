@@ -201,9 +201,12 @@ TEST(Line, APrimaryThatIsPutBackLandsNothing) {
     return Fate{.lost = message.method == Probe::kMethod || message.method == "mirror.recall"};
   };
   for (auto& [node, image] : images) {
-    // A loss of power would begin a spell, and so a line, in any case.
+    // The site keeps its time, since a new spell would begin a line in any case.
     node->machine.Crash();
-    node->machine.drive().Restore(image);
+    sim::Drive& drive = node->machine.drive();
+    drive.LosePower(sim::Drive::Unsynced::kKept);
+    image.files["clock"] = drive.SyncedImage().files.at("clock");
+    drive.Restore(image);
   }
   pair.primary().etcd().down = false;
   pair.monitor().AllowGoingBack(pair.primary());
