@@ -115,3 +115,22 @@ settings gave 40 to 63, so a dozen runs there decided nothing.
 
 **"Off" did not show the failure,** since it left the windows on, and its plot was from another commit than the other's. No setting removes the windows, nor should one.
 The testbed now takes a patched build for that case. A second pair of runs was cut short by our own time limit.
+
+## Lag that repair does not cause
+
+**Problem.** In the first minutes of a depth run on separate machines, the primary's hosts were saturated and the lag was about 500 ms. DR was 70% idle. Yet repair sat at its floor, reading 9 MB/s on each node.
+One rebuild of 3.97 GB took 258 s, which is 0.31 of the goal's pace. It read 7.6 bytes for each rebuilt, since most of that young site was log and history. A link with a round trip of over 150 ms would do the same, always.
+
+| Option | Verdict |
+| --- | --- |
+| A floor that meets the goal | It would have to be 21 MB/s at that ratio, which is nearly the usual rate. Steering would then do nothing. |
+| The source reports only the trip's time above its base | A saturated source is slow to read its receipts too, so that is not DR's share either. It also changes the wire. Not built. |
+| **Try it: lag that keeps repair at its floor for most of 20 s is not repair's** | Chosen. For five minutes the limit is then a quarter above that lag, and at most 150 ms above. |
+
+At half the load the pace was 0.31 again, with reads of 10 to 13 MB/s, which we take for a lag that kept crossing the target. The first version asked for 20 s in a row at the floor, and would have missed that.
+The trial is repeated after those five minutes, so a cause that has gone is forgotten. Lag that keeps growing passes any such limit, and keeps repair at its floor.
+
+**The price.** Repair now goes at its usual rate during a long catch-up, as long as the lag still falls.
+This was checked only in simulation. At the usual rate and that ratio the pace would be 1.2 at best, before the trials and the last extents.
+
+**Left as it is.** At the floor an owner's rate does not follow its backlog, so the last 40% of that rebuild's time ran at under half of the floor. Moves to the node that came back empty share the budget, and count as rebuilt.

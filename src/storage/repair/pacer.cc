@@ -17,6 +17,7 @@ constexpr double kBacklogWeight = 0.3;  // Of each worker's report.
 constexpr Duration kBusyFor = 2s;
 constexpr double kFastGrowth = 2;
 constexpr double kSlowGrowth = 1.15;
+constexpr double kNearFloor = 1.5;
 constexpr std::chrono::duration<double> kLongestSpread = 2s;
 
 }  // namespace
@@ -100,13 +101,15 @@ Task<> Pacer::Steer() {
   workers_backlog_ = own_backlog_ / LeastShare();
   bytes_per_second_ = UsualRate();
   double growth = kFastGrowth;
+  lag_limit_.BeginTrial();
   while (running_ > 0 || !waiting_.empty()) {
     for (int sample = 0; sample < kSamplesPerStep; ++sample) {
       co_await Sleep(kSamplePeriod);
       NotePressure(gauge_.Read());
     }
     const bool held_back = std::exchange(held_back_, false) || Now() < next_start_;
-    if (std::exchange(worst_lag_, {}) > options_.lag_target) {
+    lag_limit_.Note(worst_lag_, bytes_per_second_ <= kNearFloor * Floor(1), Now());
+    if (std::exchange(worst_lag_, {}) > lag_limit_.Get(Now())) {
       bytes_per_second_ = std::max(bytes_per_second_ / 2, Floor(1));
       growth = kSlowGrowth;
     } else if (held_back) {

@@ -3,13 +3,14 @@
 #include <set>
 
 #include "storage/repair/counted.h"
+#include "storage/repair/lag_limit.h"
 #include "storage/repair/load_gauge.h"
 
 namespace harbor {
 
 // One budget for the rebuilds that a node's logs order. While the cluster is busy it keeps to a
 // usual rate, and otherwise it grows until the workers cannot keep up. Either way it halves while
-// lag is over its target, down to a floor.
+// lag is over its limit, down to a floor.
 class Pacer {
  public:
   // Times the floor. By default that rebuilds 8 TB on 200 nodes in a little over two hours.
@@ -40,6 +41,7 @@ class Pacer {
   const Cluster& cluster_;
   const LoadGauge& gauge_;
   RepairOptions options_;
+  LagLimit lag_limit_{options_.lag_target};
   double bytes_per_second_ = 0;
   Instant next_start_{};
   bool held_back_ = false;  // By the rate, since it was last changed.

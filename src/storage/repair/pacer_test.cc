@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "storage/repair/lag_limit.h"
 #include "testkit/fakes/repair_rig.h"
 
 namespace harbor {
@@ -35,6 +36,60 @@ TEST(Pacer, AnIdleClusterGoesFastUntilWritesBeginHoweverLongItsLink) {
     // The only owner with work has the largest share that there is.
     EXPECT_NEAR(BytesReadInASecond(rig), 2.5 * kUsualRate, 0.5 * kUsualRate);
   }
+}
+
+TEST(Pacer, StaysAtTheFloorOnlyForLagThatItAdds) {
+  RepairRig rig(kWide, 15, {.floor_bytes_per_second = kFloor});
+  rig.Fill(600, kTableBytes, 0);
+  rig.KeepBusy();
+  rig.lag = 500ms;
+  rig.Evict(rig.First());
+  const auto times_floor_after = [&](Duration time) {
+    rig.world.RunFor(time);
+    const uint64_t before = rig.Counters().bytes_read;
+    rig.world.RunFor(5s);
+    return static_cast<double>(rig.Counters().bytes_read - before) / 5 / kFloor;
+  };
+  EXPECT_NEAR(times_floor_after(10s), 1, 0.3);
+  EXPECT_GT(times_floor_after(10s), 3);
+  rig.lag = 700ms;
+  EXPECT_NEAR(times_floor_after(3s), 1, 0.3);
+}
+
+TEST(Pacer, IsNotHeldDownByLagThatKeepsCrossingTheTarget) {
+  RepairRig rig(kWide, 15, {.floor_bytes_per_second = kFloor});
+  rig.Fill(600, kTableBytes, 0);
+  rig.KeepBusy();
+  rig.Evict(rig.First());
+  const auto times_floor_over = [&](int seconds) {
+    double bytes = 0;
+    for (int second = 0; second < seconds; ++second) {
+      rig.lag = second % 2 == 0 ? 190ms : 120ms;
+      bytes += BytesReadInASecond(rig);
+    }
+    return bytes / seconds / kFloor;
+  };
+  EXPECT_LT(times_floor_over(20), 2);
+  times_floor_over(4);
+  EXPECT_GT(times_floor_over(6), 3);
+}
+
+TEST(LagLimit, RisesOnlyForLagThatLastsAtTheFloorAndNotForLong) {
+  LagLimit limit(150ms);
+  Instant now{};
+  const auto after = [&](Duration time, Duration lag, bool at_floor) {
+    for (const Instant end = now + time; now < end;) {
+      limit.Note(lag, at_floor, now += 200ms);
+    }
+    return limit.Get(now);
+  };
+  EXPECT_EQ(after(9s, 400ms, true), 150ms);
+  EXPECT_EQ(after(12s, 400ms, false), 150ms);
+  limit.BeginTrial();
+  EXPECT_EQ(after(1s, 9s, true), 150ms);
+  EXPECT_EQ(after(20s, 400ms, true), 500ms);
+  EXPECT_EQ(limit.Get(now + LagLimit::kRaisedFor), 150ms);
+  EXPECT_EQ(after(21s, 1min, true), 1min + 150ms);
 }
 
 // A log for each node. By chance, some lose twice as many copies as the mean.
