@@ -2,7 +2,7 @@
 
 **Problem.** [On separate machines](where-the-time-goes.md) a write took 58 to 87 ms at p50, and 244 to 2,800 at p99, against a target of 60. We blamed both on a log's having one batch under way.
 
-**Result: the seconds were a bug in redirection, and are gone. Sending batches ahead takes a quarter to a third off a write in the simulator, and showed no clear gain with real processes. The target is still missed.**
+**Result: the seconds were a bug in redirection, and are gone. Sending batches ahead takes a fifth off a write in the simulator, and showed no clear gain with real processes. The target is still missed.**
 
 ## A picture on one machine
 
@@ -44,15 +44,16 @@ Only the last was built. If no stream confirms the oldest batch, one stripe of t
 
 | Write p50; p99, ms | Without | With | The cost |
 | --- | --- | --- | --- |
-| `streams_bench`, seeds 1 and 2 | 42; 101 and 42; 96 | 29; 76 and 29; 67 | 11% more calls to the primary's stream holders, and 4 to 6% more on DR |
+| **`streams_bench`, as it is now, seed 1** | 44; 104 | 35; 81 | No more calls to holders |
+| The third version below, seeds 1 and 2 | 42; 101 and 42; 96 | 29; 76 and 29; 67 | 11% more calls to the primary's stream holders, and 4 to 6% more on DR |
 | Only slow packets | 60; 90 (12), 82; 127 (17), 92; 182 (20) | 79; 124 (15), 57; 89 (12), 145; 328 (33) | None that shows in CPU or packets |
 | And a tenth stolen | 67; 117 (14), 97; 166 (21), 75; 120 (14) | 88; 147 (19), 72; 116 (14), 182; 492 (39) | The same |
 
-The simulated row has 16 logs and blind writes, and both builds had an early form of overlapping stripes. It is of the third version below.
-The real rows are three turns of the last version, without overlapping stripes, on a machine whose load swung between 40 and 190. Each has a stripe's mean time in brackets, which shows that swing. **At like times of a stripe they show no gain beyond 5%.** No quiet machine ran them.
+The simulated rows have 16 logs and blind writes, and both builds had overlapping stripes.
+The real rows are three turns of the fourth version, without overlapping stripes, on a machine whose load swung between 40 and 190. Each has a stripe's mean time in brackets, which shows that swing. **At like times of a stripe they show no gain beyond 5%.** No quiet machine ran them.
 
 **Why real processes gain so little.** With slow commits, a batch of this load passes 48 KiB, and so goes to the log's own stripes. Here those take half as long as a trip to a lander, so the old way had been using the quicker path for a third to a half of its batches.
-On the fleet a trip took 1.4 times a stripe, so it should lie between the two rows.
+On the fleet a trip took 1.4 times a stripe, so it should lie between the simulated and the real figures.
 
 ## What was tried on the way
 
@@ -61,8 +62,9 @@ On the fleet a trip took 1.4 times a stripe, so it should lie between the two ro
 | A batch at every tick of 8 ms | 84; 79 | Four times the messages to landers, and 6% more CPU. |
 | Every 16 ms, unless 48 KiB of input wait | 75; 74 | Input is larger than its entries. One batch in five met that bound, and waited for all before it. |
 | Up to 96 KiB, on any site whose tick has stretched | 78; 77 | Behind a stuck commit it left writes in doubt that had been refused for certain. And it sent more messages on quick sites, which have nothing to gain. |
+| Only while commits outlast the tick, every 16 ms | Above | Beside overlapping stripes, four nodes shipped 257 messages a second, where rounds take 248. With 20 ms it was 251. |
 
-So a log sends ahead only while a usual commit outlasts the tick, and not behind a commit of 250 ms.
+So a log sends ahead every 24 ms once commits take that long. It does so only while a usual commit outlasts the tick, and not behind a commit of 250 ms.
 
 ## Cold rows
 

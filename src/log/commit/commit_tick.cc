@@ -17,6 +17,8 @@ constexpr Duration kLongestStretched = 16ms;
 // only lower their rate. Finding that out again costs them a few long ticks.
 constexpr int kMostQuietCommits = 3;
 constexpr int kShortBatches = 128;
+// Each batch is shipped at once, and a slow site must send its peer fewer messages than rounds do.
+constexpr Duration kLongestGapAhead = 24ms;
 constexpr Duration kSlowFetch = 4ms;
 
 }  // namespace
@@ -102,6 +104,7 @@ Instant CommitTick::DueAhead(size_t waiting_bytes) {
   while (2 * gap <= std::min(*load_->usual_commit, kLongestStretched)) {
     gap *= 2;
   }
+  if (*load_->usual_commit >= kLongestGapAhead) gap = std::max(Period(), kLongestGapAhead);
   // Just after its last batch, even a busy log has little.
   return SiteTickAfter(std::max(Due(0) - Period() / 2, last_batch_ + gap / 2), gap);
 }
