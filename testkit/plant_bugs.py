@@ -119,7 +119,8 @@ BUGS: dict[str, list[Edit]] = {
         Edit("log/takeover/landed_tail.cc", "mishaps.doubted_in != Epoch{}", "false"),
     ],
     "trim-above-watermark": [
-        Edit("log/owner/trimmer.cc", "peer.name).value_or(0)", "peer.name).value_or(lowest)"),
+        Edit("log/owner/trimmer.cc", "watermarks_.NeedsNoneThrough(peer.name)",
+             "watermarks_.Of(peer.name).value_or(lowest)"),
     ],
     "unverified-rebuild": [
         Edit(
