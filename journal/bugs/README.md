@@ -14,6 +14,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [A 3x log waits after a power cut that takes its nodes one by one (open below ten nodes)](3x-log-waits-after-an-uneven-power-cut.md)
 - [A 3x log waits after a power cut of six nodes in uneven domains (open)](3x-log-waits-in-uneven-domains.md)
 - [Commits through streams add two waits (partly open)](streams-add-two-waits.md)
+- [`keys rewrite` keeps deleted rows for an older snapshot (open)](rewrite-keeps-rows-for-an-older-snapshot.md)
 - [Disks with no room for the smallest merge stayed full (partly open)](disks-too-full-for-any-merge.md)
 - [Overload on one saturated disk shunned nodes (partly open)](overload-on-one-saturated-disk.md)
 - [The last site of a ring loses a replaced primary (open)](last-site-of-a-ring-loses-a-replaced-primary.md)

@@ -283,3 +283,24 @@ def test_an_imports_notes_name_no_key_if_they_are_encrypted(init_site, start_red
         assert "encrypted with the archive key" in target.run(source, "--plain", expect=1)
     target.run(source)
     target.assert_same_as(source)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/rewrite-keeps-rows-for-an-older-snapshot.md")
+def test_a_rewrite_drops_deleted_rows_that_a_verify_has_seen(start_pair):
+    pair = start_pair(encrypt=True, logs=1, **SMALL_PAIR)
+    client = pair.client("primary")
+    keys = [f"card:{i}" for i in range(100)]
+    client.pipeline([("SET", key, secrets.token_bytes(10_000)) for key in keys])
+    pair.wait_mirrored()
+    pair.run("primary", "checkpoint")
+
+    def tables():
+        return set(pair.dir.glob("primary-[0-9]*/blocks/**/*.table"))
+
+    earlier = tables()
+    pair.run("primary", "verify", "--peer", "dr")
+    client.pipeline([("DEL", key) for key in keys])
+    pair.run("primary", "keys", "rewrite")
+    wait_until(lambda: not tables() & earlier, "the replaced tables to go")
+    assert sum(table.stat().st_size for table in tables()) < 500_000
