@@ -230,6 +230,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [After a power cut, logs took no write for as long again as it had lasted](read-during-a-new-term-stalls-the-log.md)
 - [Repair put a third block in a rack, beside a holder that it did not know](block-placed-beside-an-unknown-holder.md)
 - [Below full width, seconds of acknowledged keys gave errors](joined-run-hides-acknowledged-keys.md)
+- [A ring that lacked a key was changed, and then deployed over the latest](stale-ring-is-changed-and-deployed.md)
 - [`recover` with an old ring stopped logs that were serving](recover-fences-logs-before-it-finds-a-key-missing.md)
 - [A recovered standby served on after its stream turned out to have had more](recovered-standby-ignores-its-streams-witness.md)
 - [A source kept its watermarks though the standby had lost a stream](watermark-outlives-a-lost-stream.md)

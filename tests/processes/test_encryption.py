@@ -171,6 +171,30 @@ def test_the_master_key_changes_while_nodes_run(init_site, tmp_path):
     assert site.client().pipeline([("GET", key) for key in values]) == list(values.values())
 
 
+@pytest.mark.parametrize("verb", ["rotate", "retire", "rewrap"])
+def test_a_ring_that_lacks_a_key_of_the_nodes_is_not_changed(init_site, tmp_path, verb):
+    site = init_site("one", *SMALL_SITE, "--encrypt").start_all()
+    site.wait_all_up()
+    site.run("keys", "rotate")
+    rewrite_until_one_key(site.run)
+    for operator in ("a", "b"):
+        shutil.copytree(tmp_path / "one-keys", tmp_path / f"{operator}-keys")
+        (tmp_path / f"{operator}.toml").write_text(
+            site.config.read_text().replace("one-keys", f"{operator}-keys"))
+    harbor("keys", "rotate", "-c", tmp_path / "a.toml", expect=1)
+    shutil.copy(tmp_path / "a-keys" / "ring", tmp_path / "one-keys")
+
+    if verb == "rewrap":
+        (tmp_path / "b-keys" / "master.key").write_text(secrets.token_hex(32))
+    more = {"rotate": [], "retire": [1, "--to", tmp_path / "old.key"],
+            "rewrap": ["--old-key-file", tmp_path / "one-keys" / "master.key"]}
+    ring = tmp_path / "b-keys" / "ring"
+    before = ring.read_text()
+    said = harbor("keys", verb, *more[verb], "-c", tmp_path / "b.toml", expect=1).stderr
+    assert "the ring here lacks key 3-" in said
+    assert ring.read_text() == before
+
+
 def test_recover_with_an_old_ring_fences_no_log(init_site, tmp_path):
     site = init_site("one", *SMALL_SITE, "--encrypt").start_all()
     site.wait_all_up()

@@ -21,6 +21,15 @@ KeyId KeyInUse(Admin& admin) { return admin.view().settings.data_key.value_or(Ke
 
 // A ring that is behind the cluster's would lose keys if it were changed and then deployed.
 void RequireLatest(const DataKeys& ring, Admin& admin) {
+  // Another operator may take such a key into use before this ring is deployed.
+  for (auto& [name, held] : admin.Run(AskNodesForKeys(admin.site()))) {
+    if (!held.ok()) continue;
+    for (const KeyId key : held->in_ring) {
+      if (ring.live.contains(key) || ring.retired.contains(key)) continue;
+      Fail(Fault::kRefused, "the ring here lacks key {}, which {} has; copy the latest ring here",
+           KeyName(key), name);
+    }
+  }
   const KeyId in_use = KeyInUse(admin);
   if (in_use == KeyId{} || ring.live.contains(in_use)) return;
   Fail(Fault::kRefused, "the ring here lacks key {}, which {} uses; copy the latest ring here",
@@ -278,8 +287,12 @@ class KeysRewrap : public KeysVerb {
   int Run() override {
     if (old_.empty())
       Fail(Fault::kInvalid, "name the old master key with --old-key-file or --old-key-command");
-    const Config config = LoadConfig(path());
-    RewrapRing(config, ReadSecret(old_, "."));
+    Admin admin(path());
+    const Config& config = admin.config();
+    const CipherKey old = ReadSecret(old_, ".");
+    admin.Run(admin.site().RefreshToChange());
+    RequireLatest(ReadRing(config, old), admin);
+    RewrapRing(config, old);
     fmt::print("The ring takes only the new master key. Deploy the ring and {} together.\n{}",
                path(), WhatToKeep(config));
     return kExitSuccess;
