@@ -477,7 +477,11 @@ TEST(Landing, ASourcesHeirNeedsNeitherToFindTheSinkNorToConnect) {
     return Fate{};
   };
   scenario.Owner(scenario.primary()).machine.Crash();
-  scenario.AwaitWatermark(scenario.Write());
+  const Position last = scenario.Write();
+  const Duration written_at = scenario.world().elapsed();
+  scenario.AwaitWatermark(last);
+  // The probe's round trip and the batch's. An heir that tried to find the sink first would wait.
+  EXPECT_LT((scenario.world().elapsed() - written_at) / 1ms, 100);
   const std::vector<Call>& by_heir = asked[scenario.Owner(scenario.primary()).name()];
   ASSERT_GE(by_heir.size(), 2);
   EXPECT_EQ(by_heir[0].first, Probe::kMethod);
