@@ -94,6 +94,35 @@ My first rule took a machine that was 88% busy as behind. An evenly loaded site 
 In the failed run 6,412 of 3.4 million writes were refused, which was not traced. In the first old run, one node of the slow machine was shunned, and the other kept six logs.
 Saturation makes batches large, so few proofs were left to save, and the profile is flat. The largest items of Harbor's own are the write buffers, at 6%, and `RecentKeys`, at 3%, which a flat table would mostly save.
 
+## The tenth of 0.5.0
+
+The primary had 40 nodes on ten hosts, DR had 20 hosts, and each site had 40 logs of 5,000 writes a second. In calm seconds write p99 was 45 to 60 ms. The whole run had 352 ms, and the promoted site about 3 s.
+The two sites published 24 maps and handed logs over 177 times in seven minutes, counting shunning. The records have latency by client and writes by host, but neither by log. So a log that is named below is an inference.
+
+| Seconds | What fell behind | Why | The moves |
+| --- | --- | --- | --- |
+| 0 to 20 | Host 7, with logs 6, 12, 23 and 28. Until second 6, also host 9. | Host 7 had 54% of its time stolen. Host 9 was slowed on purpose, and began with four logs. | They helped, but late. Host 9 was shunned and emptied by second 6, and host 7 emptied in seconds 17 and 18, when p99 peaked at 1.4 s. By second 22 it was 46 ms. |
+| 38 to 46 | Host 8, with six logs. | It had 5% of its time left, against 31% before. Its writes were the same, but user time rose from 29 to 44%, and stolen time from 3 to 11%. | None was made. Earlier ones had brought it from four logs to six, so they hurt here. |
+| 105 to 119 | Host 8 again. | The same: 4% left and 48% in user time. It began 5 s before a node was killed elsewhere. | No map was published. One node was shunned in second 114, and its logs 0 and 14 left by second 118. p99 peaked at 4 s then, and was under 200 ms two seconds later. |
+| Promoted, 21 to 37 | Host 12, probably its log 7. Less so host 20, with four logs. | See below. | They hurt. |
+
+What host 8 did with the extra time is not known. It came twice, 67 s apart, which would fit flushes or merges, and its repair read no more than usual. Hosts 1 and 3 also had six logs, and 30 and 45% left in the first of these stretches.
+Hosts 7 and 9 had no logs from second 19 to the end, though little was stolen from host 7 for much of that time. So eight hosts did the work of ten.
+
+On the promoted site, a map in second 8 moved log 26 to host 23, which had about 30% stolen. The next, in second 17, moved it on, and gave a log to host 15, which the first had emptied. Seven logs moved, and four hosts ended with four logs each, where none had begun with more than three.
+Each took 0.3 to 0.6 s to open and 0.2 to 0.5 s to replay, so cold heirs explain about a second. Host 20 then had 20% stolen and 12% left. It did 18,200 of its 20,000 writes a second, and caught up after second 30. That fits one client's p99 of 2 s.
+
+Log 7 was [handed to host 17 and straight back](bugs/logs-handed-back-and-forth.md) in second 20, and was open again 0.5 s later. Yet host 12 took only 65,000 of its 100,000 writes in the next ten seconds, and host 17 sent 12,900 redirects.
+The other client's p99 jumped to 8.4 s in second 29, so those writes had been due since the bounce. **Why they waited 8 s for an open log was not traced.** It may be the server's redirects or the client's way of following them.
+The clients' hosts had 31 and 48% stolen, but over 30% left, so they do not explain it.
+
+What to try next, in this order. No threshold was changed, since one run cannot show that another is better.
+
+1. Hand a log away and straight back under a deep pipeline, and find the 8 s.
+2. Record writes and latency by log, and flushes and merges by second, to explain host 8. Find out why the keeper published nothing while that host was full for 13 s.
+3. Replay this run's stolen time through the keeper in a unit test, and count moves. On the promoted site it rose with a host's own load, from 1 to 20% on host 20. The design assumes that it does not, and so may chase its own moves.
+4. Run the same load with the map fixed after its first seconds. Only that shows whether later moves gain anything.
+
 ## Hedges
 
 | Change | By itself |

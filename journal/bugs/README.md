@@ -775,6 +775,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 
 ## Fixed since 0.4.1
 
+- [Balancing handed logs back and forth](logs-handed-back-and-forth.md)
 - [A standby with room for its data stalled, or stopped, while it caught up](full-standby-waits-for-its-own-entries.md)
 - [The test of overhead counted the reserve's file as data](overhead-test-counts-the-reserve.md)
 - [An heir that was put back promoted itself without confirmed writes](heir-that-was-put-back-promotes-itself.md)

@@ -4,8 +4,11 @@
 
 #include <random>
 #include <ranges>
+#include <set>
 
 #include "cluster/members/placement/forecast.h"
+#include "cluster/members/placement/former_owners.h"
+#include "cluster/members/placement/move_pacing.h"
 
 namespace harbor {
 namespace {
@@ -229,6 +232,47 @@ TEST_F(PlacingByLoad, ForecastsWithTheCoresThatFitNodesCanUse) {
   EXPECT_EQ(forecast.usable_millicores, 3300);
   EXPECT_NEAR(forecast.busiest_percent, 100, 1);
   EXPECT_FALSE(forecast.HasCores());
+}
+
+// Owners keep to the moves that they have begun, which end in any order, and plan anew after each.
+TEST_F(PlacingByLoad, MovesThatEndOutOfOrderSeldomMoveALogTwice) {
+  AddMachines(10, 4, 4);
+  CreateLogs(40);
+  const View even = view_;
+  size_t moves = 0;
+  size_t repeats = 0;
+  for (int trial = 0; trial < 200; ++trial) {
+    view_ = even;
+    std::map<uint64_t, uint32_t> speeds;
+    for (auto& [id, cores] : map_.nodes) {
+      cores.speed = speeds.try_emplace(cores.machine, 450 + random_() % 600).first->second;
+    }
+    WeighUnevenly(0.1);
+    Publish();
+    std::map<LogId, NodeId> begun;
+    for (std::set<LogId> moved;; ++moves) {
+      for (const Move& move : MovesToBegin(view_, PlanMoves(view_, /*balance=*/true))) {
+        begun.try_emplace(move.log, move.to);
+      }
+      if (begun.empty()) break;
+      const auto [log, heir] = *std::next(begun.begin(), random_() % std::ssize(begun));
+      begun.erase(log);
+      view_.Merge({OwnerKey(log), PackMeta(NextOwner(view_, log, heir, Epoch{}, 0)), ++revision_});
+      if (!moved.insert(log).second) ++repeats;
+    }
+    EXPECT_TRUE(PlanMoves(view_, /*balance=*/true).empty());
+  }
+  EXPECT_GT(moves, 1000);
+  EXPECT_LT(repeats, moves / 50) << "of " << moves;
+}
+
+TEST_F(PlacingByLoad, MovesWithinOneMachineBeginTogether) {
+  AddMachines(1, 4, 32);
+  CreateLogs(16);
+  machines_ = 0;
+  AddMachines(1, 8, 32);
+  Publish();
+  EXPECT_EQ(MovesToBegin(view_, PlanMoves(view_, /*balance=*/true)).size(), 8);
 }
 
 }  // namespace
