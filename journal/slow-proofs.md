@@ -38,6 +38,7 @@ On the crowded machine, the promoted site's 392 calls became 14, at twice the ra
 
 `ReadProofs.OnABusyLogAskNoHolder` failed once this met other changes to commits. Two holders had drawn the simulator's rare thread delay together, so a commit ended 10.2 ms after a read, which had asked the holders at 10 ms as it should.
 The test had passed by luck. It now allows a round only while the write that followed a read is 10 ms overdue.
+A second model confirmed that from a trace. But with blocks held back by 12 ms, 18 of the 20 reads asked the holders and the test's check of that still passed, so it now allows two such rounds at most.
 
 ## Left
 

@@ -2,7 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "core/runtime/promise.h"
+#include "log/commit/collection.h"
 #include "testkit/simulator/scenario.h"
 
 namespace harbor::simulate {
@@ -107,9 +110,16 @@ TEST_P(ReadProofs, OnABusyLogAskNoHolderUnlessACommitIsOverdue) {
     return !write.second.ready() && Now() >= write.first + 10ms;
   };
   size_t vouches = 0;
+  std::set<Instant> excused_rounds;
   busy.scenario.intercept = [&](const Scenario::Message& message) {
-    vouches += message.method == "blocks.vouch" && message.from.name == busy.owner->name() &&
-               message.reply == nullptr && std::ranges::none_of(writes, is_overdue);
+    if (message.method == "blocks.vouch" && message.from.name == busy.owner->name() &&
+        message.reply == nullptr) {
+      if (std::ranges::any_of(writes, is_overdue)) {
+        excused_rounds.insert(Now());
+      } else {
+        ++vouches;
+      }
+    }
     return Scenario::Fate{};
   };
   std::vector<Future<Position>> reads;
@@ -124,6 +134,7 @@ TEST_P(ReadProofs, OnABusyLogAskNoHolderUnlessACommitIsOverdue) {
     EXPECT_TRUE(busy.scenario.Attempt(read.Get()).ok());
   }
   EXPECT_EQ(vouches, 0);
+  EXPECT_LE(excused_rounds.size(), 2) << "commits are seldom overdue";
 
   // The writes end.
   const Future<Position> last = busy.Read();
@@ -217,6 +228,33 @@ TEST_P(ReadProofs, AreNotGivenByACommitThatWasUnderWay) {
   ASSERT_FALSE(write.ready());
   busy.scenario.RunFor(100ms);
   ASSERT_TRUE(write.ready());
+  EXPECT_FALSE(read.ready());
+  EXPECT_FALSE(end.ready());
+  busy.scenario.Finish();
+}
+
+// Batches that leave after the read never commit, but several from before it do.
+TEST_P(ReadProofs, AreNotGivenByEarlierCommitsOnceALaterOneHasBegun) {
+  if (GetParam()) GTEST_SKIP() << "a log's own stripes never overlap";
+  Busy busy({10, 4});
+  busy.SlowDown(/*latency=*/7ms, /*sync_time=*/1ms);
+  const Position before = busy.served->committed();
+  size_t sent_ahead = 0;
+  busy.scenario.intercept = [&](const Scenario::Message& message) {
+    if (message.from.name != busy.owner->name() || message.reply) return Scenario::Fate{};
+    if (message.method == AppendPieces::kMethod) {
+      for (const NewPiece& batch : Unpack<AppendPieces>(message.request).batches) {
+        sent_ahead += batch.piece.sent_at_end.has_value();
+      }
+      return Scenario::Fate{.lost = true};
+    }
+    return Scenario::Fate{.lost = message.method == "blocks.vouch" || AppendsEntries(message)};
+  };
+  const Future<Position> read = busy.Read();
+  const Future<Position> end = busy.Confirm();
+  busy.WriteSteadily(25);
+  ASSERT_GT(busy.served->committed(), before);
+  ASSERT_GT(sent_ahead, 0);
   EXPECT_FALSE(read.ready());
   EXPECT_FALSE(end.ready());
   busy.scenario.Finish();
