@@ -15,6 +15,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [A 3x log waits after a power cut of six nodes in uneven domains (open)](3x-log-waits-in-uneven-domains.md)
 - [Commits through streams add two waits (partly open)](streams-add-two-waits.md)
 - [`keys rewrite` keeps deleted rows for an older snapshot (open)](rewrite-keeps-rows-for-an-older-snapshot.md)
+- [The cache stores an old table under the newest key (open)](cache-stores-old-tables-under-the-new-key.md)
 - [Disks with no room for the smallest merge stayed full (partly open)](disks-too-full-for-any-merge.md)
 - [Overload on one saturated disk shunned nodes (partly open)](overload-on-one-saturated-disk.md)
 - [The last site of a ring loses a replaced primary (open)](last-site-of-a-ring-loses-a-replaced-primary.md)
