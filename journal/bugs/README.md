@@ -33,6 +33,10 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [An old peer stops a primary again for a loss that it accepted (open)](old-peer-stops-a-primary-for-an-accepted-loss.md)
 - [`recover` waits for a node that was off while the others restarted (open)](roll-call-is-not-renewed-below-full-width.md)
 - [A drill entered a backup by ways that no agent had noted (partly open)](drill-enters-a-backup-unnoted.md)
+- [Settling the rival changes of a user can drop every value (open for three sites)](settling-rivals-drops-every-value.md)
+- [`recover` can forget a time alone (open)](recover-forgets-a-time-alone.md)
+- [`SCAN` without etcd overlooked a node that had just joined (partly open)](scan-overlooks-a-new-node.md)
+- [An heir that was put back promoted itself without confirmed writes (partly open)](heir-that-was-put-back-promotes-itself.md)
 
 ## Stated limits
 
@@ -779,13 +783,11 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [Balancing handed logs back and forth](logs-handed-back-and-forth.md)
 - [A standby with room for its data stalled, or stopped, while it caught up](full-standby-waits-for-its-own-entries.md)
 - [The test of overhead counted the reserve's file as data](overhead-test-counts-the-reserve.md)
-- [An heir that was put back promoted itself without confirmed writes](heir-that-was-put-back-promotes-itself.md)
 - [A failover that was refused after its grant stopped both sites](refused-failover-stops-both-sites.md)
 - [A grant that was called off blocked a later cold start](old-grant-blocks-a-cold-start.md)
 - [One site's change of a user undid the other's](rival-change-undoes-a-whole-user.md)
 - [A removed peer could still change users](removed-peer-changes-users.md)
 - [A standby whose last user was removed asked for no password](standby-with-no-user-left-is-open.md)
-- [`SCAN` without etcd overlooked a node that had just joined](scan-overlooks-a-new-node.md)
 - [A standby passed on a dead primary's slot map](standby-passes-on-a-dead-primarys-map.md)
 - [A standby's earlier change brought a removed user back](earlier-change-undoes-a-removal.md)
 - [`SCAN` missed the keys of a node whose address another had taken](scan-misses-a-node-whose-address-was-taken.md)

@@ -1,4 +1,4 @@
-# An heir that was put back promoted itself without confirmed writes
+# An heir that was put back promoted itself without confirmed writes (partly open)
 
 **Found by** a model that tested automatic failover on real processes. The heir lacked 20 confirmed writes.
 
@@ -17,6 +17,6 @@ So a rule either promotes in both or in neither. We chose neither: a power cut a
 **Two more holes of the kind**
 
 - Closing a standby ended its arrears, and a log that opened closed noted none. So a snapshot from the middle of a failover that was called off was finished at once. Arrears now last while the role is `promoting` (`CLOSED_FORGETS`).
-- The heir could forget that it had ended a pact, which the witness would still grant if the primary could not reach that. The heir now tells the witness too. It can still forget if neither site reaches the witness from the end until the snapshot is put back. That has no test, and loses no confirmed write.
+- The heir could forget that it had ended a pact, which the witness would still grant if the primary could not reach that. The heir now tells the witness too. It can still forget if neither site reaches the witness from the end until the snapshot is put back. That loses no confirmed write, but by reading it loses those that were answered alone. `OpenBug.AnHeirThatWasPutBackUsesAPactThatItEndedWithoutTheWitness` is expected to fail.
 
 **Tests** `Failover.AnHeirThatWasPutBack*`, and `AnHeirThatLostPowerIsReadyAgainOnceItHasHeardThePrimary` for the price.

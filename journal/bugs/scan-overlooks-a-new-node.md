@@ -1,4 +1,4 @@
-# `SCAN` without etcd overlooked a node that had just joined
+# `SCAN` without etcd overlooked a node that had just joined (partly open)
 
 **Found by** a model, by reading.
 
@@ -8,4 +8,4 @@
 
 **Test** `Scans.MissNoLogThatOnlyANewNodeShowsHereWhileEtcdIsDown`.
 
-**What remains** By reading: no earlier member has heard of the new node, and the member that moved the log never got etcd's answer. So all of them must have lost etcd while the new node still had it. That has no test.
+**What remains** No earlier member has heard of the new node, and the member that moved the log never got etcd's answer. So all of them must have lost etcd while the new node still had it. `Scans.OpenBugALogIsMissedIfNoEarlierMemberHasHeardOfTheNewNode` is expected to fail.

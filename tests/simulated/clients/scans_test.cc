@@ -1,6 +1,7 @@
 // A scan of every node of a slot map misses no key, however logs move meanwhile.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/members/placement/former_owners.h"
@@ -191,6 +192,36 @@ TEST_F(Scans, MissNoLogThatOnlyANewNodeShowsHereWhileEtcdIsDown) {
   for (const Bytes& key : keys) {
     EXPECT_TRUE(view.LogOf(SlotOf(key)) != log || found.contains(key)) << key;
   }
+  scenario.intercept = nullptr;
+}
+
+TEST_F(Scans, OpenBugALogIsMissedIfNoEarlierMemberHasHeardOfTheNewNode) {
+  Node& heir = scenario.Owner(site);
+  const std::vector<LogId> logs = scenario.logs();
+  const LogId log = *std::ranges::find_if(logs, [&](LogId id) { return site.Owner(id) != &heir; });
+  for (Node& node : site.nodes()) {
+    site.etcd().cut_off.insert(node.name());
+  }
+  scenario.intercept = [](const Scenario::Message& message) {
+    return Scenario::Fate{.lost = message.method == "cluster.changes" ||
+                                  message.method == "cluster.news"};
+  };
+  Node& joined = site.AddNode();
+  scenario.Await("the new node", [&] { return joined.core != nullptr; });
+  scenario.RunFor(100ms);
+  const View view = site.view();
+  site.etcd().down = true;
+  {
+    const auto entered = joined.machine.Enter();
+    const Epoch next{Raw(view.OwnerOf(log).epoch) + 1};
+    joined.core->cluster().Learn({OwnerKey(log), PackMeta(NextOwner(view, log, heir.id(), next, 0)),
+                                  view.LastRevision() + 1});
+  }
+  Scan(heir);
+  const bool misses_none = std::ranges::all_of(keys, [&](const Bytes& key) {
+    return view.LogOf(SlotOf(key)) != log || found.contains(key);
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(misses_none), "misses_none");
   scenario.intercept = nullptr;
 }
 

@@ -148,6 +148,16 @@ TEST(Alone, AnHeirThatRenewsLeasesButLacksTheWritesGetsNoPactAndKeepsItsWitness)
   at.PromoteAndAudit(at.dr);
 }
 
+TEST(Alone, OnlyForceRemovesTheWitnessOnceNoPeerIsAwaited) {
+  Paying at;
+  at.GoAlone();
+  at.Must(at.SetPaused("dr", true));
+  at.RunFor(10s);
+  at.MustFail(at.witness.Remove(at.primary, false), "has answered users alone");
+  at.Must(at.witness.Remove(at.primary, ThreeSites::kForce));
+  EXPECT_FALSE(IsAlone(at.primary));
+}
+
 TEST(Alone, ALogThatSaysNothingHoldsUpTheNextPact) {
   Paying at;
   at.GoAlone();

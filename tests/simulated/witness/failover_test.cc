@@ -1,6 +1,8 @@
 // Promotions that no operator makes or finishes. Witnessed checks the fence, the policy and the
 // limit on loss, in every test.
 
+#include <gtest/gtest-spi.h>
+
 #include "cluster/members/records/audit_trail.h"
 #include "node/fencing/messages.h"
 #include "testkit/simulator/console.h"
@@ -411,6 +413,35 @@ TEST(Failover, AnHeirThatWasPutBackUsesNoPactThatItHadEnded) {
   put_back();
   at.RunFor(10s);
   at.MustFail(at.Promote(at.dr), "has ended its pact");
+}
+
+// The primary serves without a lease, and only the heir knew of that.
+TEST(OpenBug, AnHeirThatWasPutBackUsesAPactThatItEndedWithoutTheWitness) {
+  for (const bool restarts_witness : {false, true}) {
+    SCOPED_TRACE(restarts_witness);
+    RestoredHeir at;
+    const auto put_back = at.TakeSnapshot();
+    at.Isolate(kWitness);
+    at.scenario.Await("the pact's end", [&] { return !at.HasPact(); });
+    at.RunFor(3s);
+    put_back();
+    at.fabric().Heal();
+    at.Isolate("primary");
+    if (restarts_witness) {  // What the known issues advise.
+      at.witness.machine().Crash();
+      at.witness.Restart();
+    }
+    at.RunFor(10s);
+    at.ExpectServes(at.primary);
+    // The judge would end the test at the first write after the promotion.
+    CutPower(AllOf(at.primary));
+    const bool is_refused = !at.crowd.Run(at.Promote(at.dr)).ok();
+    if (restarts_witness) {
+      EXPECT_TRUE(is_refused);
+    } else {
+      EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
+    }
+  }
 }
 
 TEST(Failover, AnHeirThatLostPowerIsReadyAgainOnceItHasHeardThePrimary) {

@@ -42,7 +42,7 @@ void ReviewAlone(const Settings& before, Settings& after) {
   if (after.alone && (!after.witness || !after.role.Is<roles::Primary>())) {
     Fail(Fault::kRefused,
          "{} has answered users alone, and a peer may lack those writes; let every peer catch up, "
-         "or pause those that are down",
+         "or pause those that are down if another is up",
          after.name);
   }
   HARBOR_CHECK(!after.alone || !after.pact);

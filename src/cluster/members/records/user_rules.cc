@@ -91,15 +91,22 @@ void Write(const Settings& own, Field& field, uint64_t rank, Bytes value) {
   change = {std::max(change.count + 1, uint64_t{own.generation} << 32), rank, std::move(value)};
 }
 
+bool HoldsOnlyRemovals(const UserRecord& record) {
+  for (size_t i = 0; i < record.fields.size(); ++i) {
+    for (const auto& [site, change] : record.fields[i]) {
+      if (change.value && (i != kExistence || change.value != kRemoved)) return false;
+    }
+  }
+  return InForce(record, kExistence) == kRemoved;
+}
+
+// Whatever it drops, it drops under a new removal. Another site may have replaced an earlier one.
 void RecordRemoval(const Settings& own, UserRecord& record) {
+  if (HoldsOnlyRemovals(record)) return;
   for (size_t i = kExistence + 1; i < record.fields.size(); ++i) {
     ReplaceAllBut(record.fields[i], nullptr);
   }
-  Field& existence = record.fields[kExistence];
-  if (InForce(record, kExistence) == kRemoved) {
-    return ReplaceAllBut(existence, WinnerOf(record, kExistence));
-  }
-  Write(own, existence, RankOf(own, true, UINT8_MAX), Bytes(kRemoved));
+  Write(own, record.fields[kExistence], RankOf(own, true, UINT8_MAX), Bytes(kRemoved));
 }
 
 void RecordAccount(const Settings& own, UserRecord& record, const UserAccount& account,

@@ -1,5 +1,6 @@
 #include "cluster/members/records/user_rules.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace harbor {
@@ -170,6 +171,58 @@ TEST_P(UserRulesInACut, AChangeAfterARecoveryReplacesOneThatItForgot) {
 }
 
 INSTANTIATE_TEST_SUITE_P(WhicheverIdIsGreater, UserRulesInACut, testing::Values(1, 9));
+
+void Swap(Settings& one, Settings& other) {
+  UserRecords all = UsersOf(one);
+  Merge(all, UsersOf(other));
+  one.users = other.users = all;
+}
+
+std::array<Settings, 3> PrimaryAndTwoStandbys() {
+  std::array sites{InEra(1), InEra(1), InEra(1)};
+  sites[0].role = Role::kPrimary;
+  sites[1].role = sites[2].role = Role::kStandby;
+  sites[1].id = ClusterId{8};
+  sites[2].id = ClusterId{9};
+  return sites;
+}
+
+// As `harbor user set` with no option does.
+void Settle(Settings& site) { RecordUser(site, "app", AccountIn(UsersOf(site).at("app"))); }
+
+TEST(UserRules, ARemovalThatSettlesARivalBeatsAnAdditionThatItHasNotHeardOf) {
+  auto [primary, standby, third] = PrimaryAndTwoStandbys();
+  RecordUser(primary, "app", UserAccount{"rival"});
+  RecordUser(standby, "app", std::nullopt);
+  Swap(standby, third);
+  RecordUser(standby, "app", UserAccount{"added again"});
+  Swap(primary, third);
+  RecordUser(primary, "app", std::nullopt);
+  EXPECT_EQ(PasswordAfterMerging(primary, standby), "removed");
+
+  const UserRecords settled = UsersOf(primary);
+  RecordUser(primary, "app", std::nullopt);
+  EXPECT_EQ(UsersOf(primary), settled);
+
+  // Here the rival wins, so each of the two passwords has been dropped somewhere.
+  Swap(standby, third);
+  Settle(third);
+  EXPECT_EQ(PasswordAfterMerging(primary, third), "removed");
+}
+
+TEST(OpenBug, TwoSitesThatSettleTheRivalsOfThreeCanDropEveryValue) {
+  auto [primary, standby, third] = PrimaryAndTwoStandbys();
+  RecordUser(primary, "app", UserAccount{"first"});
+  RecordUser(standby, "app", UserAccount{"second"});
+  Swap(primary, third);
+  Swap(primary, standby);
+  Settle(standby);
+  RecordUser(third, "app", UserAccount{"later"});
+  Swap(primary, third);
+  Settle(third);
+  const bool has_password = !PasswordAfterMerging(standby, third).empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_password), "has_password");
+}
 
 TEST(UserRules, NothingIsRecordedBelowLevelFourOrWhileFrozenOrBeyondTheLimit) {
   Settings below = InEra(1);
