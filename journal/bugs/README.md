@@ -463,6 +463,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [The simulator called a bad sector in unused bytes damage](simulator-calls-unused-bytes-damage.md)
 - [The simulator forgot a whole copy that it had seen on a disk](simulator-forgot-a-copy-that-it-had-seen.md)
 - [The simulator called a reseed's answer stale](simulator-forgot-a-rejoins-consent.md)
+- [The simulator held a trim to a peer that had been removed](simulator-held-a-trim-to-a-removed-peer.md)
 - [The simulator took a lost answer for a lost copy](simulator-took-a-lost-answer-for-a-lost-copy.md)
 - [The simulator took a withheld entry for one that was shown](simulator-took-a-withheld-entry-for-shown.md)
 - [The round `slow-disks` left promises unobserved](slow-disks-round-observes-too-little.md)
