@@ -50,12 +50,16 @@ TEST(CoveredWrites, ALaterReignWinsOverALaterDate) {
   EXPECT_EQ(run.ValueAt(run.fresh()), kept.value);
 }
 
-void LeaveABaseUnfinished(Backups& run) {
-  run.WriteToAll(50);
-  run.commands.Spawn(run.BackUp({.every = 1s, .bytes_per_second = 100}));
+void KillDuringTheBase(Backups& run, const BackupOptions& options) {
+  run.commands.Spawn(run.BackUp(options));
   run.Await("a part of the base", [&] { return run.ChainsOf(Scenario::kLog) > 0; });
   run.commands.Cancel();
   ASSERT_FALSE(run.Contents().chains.at(Scenario::kLog).begin()->second.IsWhole());
+}
+
+void LeaveABaseUnfinished(Backups& run) {
+  run.WriteToAll(50);
+  KillDuringTheBase(run, {.every = 1s, .bytes_per_second = 100});
 }
 
 TEST(CoveredWrites, NoTimeComesFromADeposedPrimaryThatFinishedTheBaseFirst) {
@@ -166,12 +170,17 @@ TEST(CoveredWrites, ThoseOfTheOldPrimaryStayUntilAllLogsHavePassedThePromotion) 
 TEST(CoveredWrites, TheyStayThoughAnotherAgentFinishesTheSameBaseLater) {
   Backups run;
   const std::vector<Position> written = run.WriteToAll(40);
-  run.Must(LiveFor(3s, run.BackUp({.every = 200ms, .bytes_per_second = 200})));
+  // Logs share the rate, so one large row of another could hold this one's first part back.
+  ASSERT_NO_FATAL_FAILURE(
+      KillDuringTheBase(run, {.logs = LogRange{0, 0}, .every = 200ms, .bytes_per_second = 200}));
   RunUnaware(run, run.BackUp(), [&] {
     run.RunFor(5s);
     StoreOnlyLogZero(run);
   });
   ASSERT_EQ(run.ChainsOf(Scenario::kLog), 1);
+  const BackupContents contents = run.Contents();
+  ASSERT_GT(contents.Furthest(Scenario::kLog)->base.ready_date_ms,
+            contents.Furthest(LogId{1})->end_date_ms);
   run.Must(run.Restore({.logs = LogRange{1, 1}}));
   run.Must(run.Restore());
   run.ExpectRestored(written);
