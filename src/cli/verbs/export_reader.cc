@@ -80,11 +80,13 @@ struct LinesOfLog {
 }  // namespace
 
 std::vector<LostLog> ReadExport(const std::filesystem::path& path,
-                                const std::optional<CipherKey>& key) {
+                                const std::function<std::optional<CipherKey>()>& read_key) {
   std::ifstream in(path);
+  std::optional<CipherKey> key;
   std::map<LogId, LinesOfLog> lines;
   size_t number = 1;
   for (std::string text; std::getline(in, text); ++number) {
+    if (!key && text.starts_with(kSealedLineStart)) key = read_key();
     text = OpenLine(std::move(text), key, path.string());
     try {
       const Json line = Json::parse(text);

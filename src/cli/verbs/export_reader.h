@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 #include "cli/operate/replay.h"
 #include "core/cipher/cipher.h"
@@ -8,8 +9,9 @@
 namespace harbor {
 
 // The writes of a file that ExportFile wrote. Those that it is not certain of have that fate.
-// Throws kInvalid, naming the line, and kRefused if it needs another key.
+// Throws kInvalid, naming the line, and kRefused if it needs another key. Only an encrypted line
+// makes it read the key.
 std::vector<LostLog> ReadExport(const std::filesystem::path& path,
-                                const std::optional<CipherKey>& key = {});
+                                const std::function<std::optional<CipherKey>()>& read_key);
 
 }  // namespace harbor

@@ -46,8 +46,10 @@ class ReplayVerb : public Verb {
   }
 
   int Run() override {
-    const Config config = LoadConfig(path_);
-    logs_ = ReadExport(export_path_, key_.ToRead(&config));
+    logs_ = ReadExport(export_path_, [&] {
+      const Config config = LoadConfig(path_);
+      return key_.ToRead(&config);
+    });
     for (LostLog& log : logs_) {
       log.is_said_untrimmed = untrimmed_;
       log.keeps_to_tags = one_tag_;
