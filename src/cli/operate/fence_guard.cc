@@ -10,16 +10,23 @@ constexpr Duration kAskAgain = 100ms;
 constexpr CallOptions kConsultCall{.timeout = kPactCall.timeout + 500ms};
 // The primary's last calls may still have been on their way.
 constexpr Duration kLongestLook = WitnessReport::kSilence + 500ms;
+// A witness that has just answered is more likely to be syncing the grant than to be gone.
+constexpr Duration kLongestGrant = 20s;
 
 }  // namespace
 
-Task<FenceOutlook> FenceGuard::Ask(std::optional<Pact> claim) {
+Task<FenceOutlook> FenceGuard::Ask(std::optional<Pact> claim, Duration patience) {
   const Settings& own = change_.settings();
   const ReignNews news = NewsOf(own);
   const ConsultWitness request{
       own.witness.value(),
       {.latest = news.latest, .leader = news.leader, .claim = claim, .force = force_}};
+  const Instant give_up = Now() + patience;
   auto report = co_await Try(FirstAnswer(change_.site(), request, kConsultCall));
+  while (!report.ok() && Now() < give_up) {
+    co_await Sleep(kAskAgain);
+    report = co_await Try(FirstAnswer(change_.site(), request, kConsultCall));
+  }
   FenceOutlook outlook{.has_witness = true};
   if (!report.ok()) {
     outlook.obstacle = fmt::format("the witness at {} does not answer: {}", request.witness.address,
@@ -40,7 +47,7 @@ Task<FenceOutlook> FenceGuard::Ask(std::optional<Pact> claim) {
 Task<FenceOutlook> FenceGuard::Look() {
   if (!change_.settings().witness) co_return {};
   for (const Instant give_up = Now() + kLongestLook;; co_await Sleep(kAskAgain)) {
-    FenceOutlook outlook = co_await Ask(std::nullopt);
+    FenceOutlook outlook = co_await Ask(std::nullopt, 0s);
     if (force_ || !outlook.hears_primary || Now() >= give_up) co_return outlook;
   }
 }
@@ -70,7 +77,8 @@ Task<FenceOutlook> FenceGuard::RefuseUnlessFlagged() {
 Task<FenceOutlook> FenceGuard::Close(bool keeps_cut, std::optional<FailoverPolicy> policy) {
   FenceOutlook outlook = co_await RefuseUnlessFlagged();
   const std::optional<Pact> pact = outlook.is_fenced() ? ledger_.armed : std::nullopt;
-  if (pact) outlook = co_await Ask(pact);
+  // An automatic failover begins again by itself, and then checks its limits anew.
+  if (pact) outlook = co_await Ask(pact, policy ? 0s : kLongestGrant);
   RequireFlags(outlook);
   role_events::Close close{
       .keeps_cut = keeps_cut, .may_be_unfenced = may_be_unfenced_, .failover = policy};

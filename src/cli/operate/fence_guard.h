@@ -34,7 +34,8 @@ class FenceGuard {
   Task<> OutwaitLeases() const;
 
  private:
-  Task<FenceOutlook> Ask(std::optional<Pact> claim);
+  // Asks again while the witness is silent, until `patience` has passed.
+  Task<FenceOutlook> Ask(std::optional<Pact> claim, Duration patience);
   void RequireFlags(const FenceOutlook& outlook) const;
 
   RoleChange& change_;

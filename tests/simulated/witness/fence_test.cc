@@ -95,6 +95,24 @@ TEST(Fence, WithoutAGrantOnlyAnUnfencedPromotionGoesOn) {
   }
 }
 
+TEST(Fence, AWitnessThatIsSlowToStoreItsGrantIsAskedAgain) {
+  ThreeSites at;
+  at.Isolate("primary");
+  std::optional<Instant> stall_ends;
+  at.scenario.intercept = [&](const Scenario::Message& message) {
+    if (message.method != AskWitness::kMethod || message.reply == nullptr) return Scenario::Fate{};
+    const Instant now = at.scenario.world().scheduler().now();
+    if (!stall_ends && Unpack<AskWitness>(message.request).claim) stall_ends = now + 7s;
+    return Scenario::Fate{.delay = stall_ends && now < *stall_ends ? *stall_ends - now : 0s};
+  };
+  at.Must(at.Promote(at.dr));
+  at.scenario.intercept = nullptr;
+  EXPECT_TRUE(stall_ends.has_value());
+  EXPECT_EQ(at.witness.fenced_promotions(), 1);
+  at.ExpectServes(at.primary, false);
+  at.crowd.Finish();
+}
+
 TEST(Fence, AnHeirThatNeverHeardOfItsPauseOrRemovalIsNotPromoted) {
   for (const bool removes : {false, true}) {
     ThreeSites at;
