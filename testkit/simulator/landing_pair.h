@@ -4,6 +4,7 @@
 
 #include "storage/blocks/directory_listing.h"
 #include "storage/blocks/messages.h"
+#include "testkit/simulator/lost_extents.h"
 #include "testkit/simulator/scenario.h"
 
 namespace harbor::simulate {
@@ -110,6 +111,8 @@ class Exposure {
 struct Cost {
   Duration worst{};
   Duration above_100ms{};  // For how long the exposure was.
+  // The heir sent DR's owner entries that its predecessor had committed and not shipped.
+  bool shipped_a_tail = false;
 };
 
 enum class Trouble : uint8_t { kSlowCommits, kSlowCalls, kPause };
@@ -118,10 +121,16 @@ inline Cost CostOfMove(LandingPair& pair, Move move, Trouble trouble, Duration d
   Node& sink = pair.Owner(pair.dr());
   Exposure exposure(pair);
   std::optional<Duration> taken_over_at;
+  const std::string former_owner = pair.Owner(pair.primary()).name();
+  const TermId former_term = StateOf(pair, pair.dr()).grant.term;
+  Cost cost;
   pair.intercept = [&](const Scenario::Message& message) {
     exposure.Saw(message);
     if (!taken_over_at && IsRequest(message, FenceLog::kMethod)) {
       taken_over_at = pair.world().elapsed();
+    }
+    if (IsRequest(message, Batch::kMethod) && message.from.name != former_owner) {
+      cost.shipped_a_tail |= Unpack<Batch>(message.request).term.id == former_term;
     }
     const bool is_call = message.from.name == sink.name() && message.reply == nullptr;
     const bool is_slow =
@@ -129,7 +138,6 @@ inline Cost CostOfMove(LandingPair& pair, Move move, Trouble trouble, Duration d
         (trouble == Trouble::kSlowCommits && message.method == AppendBlocks::kMethod);
     return Scenario::Fate{.delay = is_call && is_slow ? delay : 0s};
   };
-  Cost cost;
   for (Duration time = -1s; time < 5s; time += 1ms) {
     if (time == 0s) pair.MoveOnPrimary(move);
     if (trouble == Trouble::kPause && taken_over_at) {

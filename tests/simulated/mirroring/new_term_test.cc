@@ -76,8 +76,10 @@ TEST(NewTerm, ASlowSinkCostsThreeOfItsCommits) {
     BreakingPair pair(1);
     const Cost cost = CostOfMove(pair, move, Trouble::kSlowCommits, kRound);
     EXPECT_GT(cost.worst / 1ms, kCommit / 1ms);
-    EXPECT_LT(cost.worst / 1ms, (3 * kCommit + kRound) / 1ms);
-    EXPECT_LT(cost.above_100ms / 1ms, (3 * kCommit + kRound) / 1ms);
+    // A tail of the former term must be stored before the new term's record.
+    const Duration limit = (cost.shipped_a_tail ? 4 : 3) * kCommit + kRound;
+    EXPECT_LT(cost.worst / 1ms, limit / 1ms);
+    EXPECT_LT(cost.above_100ms / 1ms, limit / 1ms);
     pair.Finish();
   }
 }
