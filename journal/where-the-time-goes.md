@@ -181,15 +181,6 @@ Of the worst 1% of the ticks, 30% were beside as long a trip to DR's owner (9 by
 **The write's tail was worse than on 0.4.1 here, and better in the first tenth.** The noisy client may explain it, and so may a busier host: the busiest had 13% of its time left, against 19. Single runs do not rank them.
 DR had all 42 million covered writes of the new build's runs. Those of 0.4.1 were not read back. The machines cost 21 core-hours.
 
-## What stands in the way
-
-| Gap | The measurement | The next step |
-| --- | --- | --- |
-| A write takes 12 times its limit. | It takes two to three commits, since a log has one batch under way. A commit through a lander takes 30 ms where a holder's sync takes 3, and landers commit back to back. | Two commits under way, for a log and for a stream. A takeover then needs new rules. |
-| CPU is 7 times its floor. | The kernel takes as much as the programs. The primary sends 770 bytes of blocks for each write, and 9,200 proofs a second for the probes. | Fewer copies in a log's own stripes, and a probe that needs no proof of its own. |
-| Exposure's p99 is 4 times its limit. | Trips to DR's owner, and the noise on the landers' hosts. | [An heir inherits the grant](heirs-and-the-sink.md), and [more late holders](more-late-holders.md). |
-| The promoted site | A stripe's commit takes 33 ms, a cold read 11, and one host runs out of CPU. | Profile that host. |
-
 ## The third tenth
 
 Written beforehand. A log now sends [batches ahead](batches-ahead.md), a stream overlaps slow commits on calm holders, an heir needs no owner on DR, probes ride on commits, and hot ranges are read from the owner's disk.
@@ -200,3 +191,50 @@ Each was timed in the simulator or on one machine, where packets are cheap and n
 3. What do reads and encryption cost there?
 
 The cluster is that of the earlier tenths.
+
+Four runs of 140 s on the same machines, in the order of the columns, with six faults each. The first is main near 03ea0216, with the fix of repair's pace. The last is 35ed4191, which also [puts off dependent moves](bugs/logs-handed-back-and-forth.md). Neither was built with a profile.
+**0.4.1 ran once, on slightly calmer machines, and single runs here differ by more than most of these changes.**
+
+| ms, unless stated | New | 0.4.1 | New, with reads and encryption | Newest | Target |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| **The worst log's exposure: p50; p99; max** | 49; 120; 266 | 48; 181; 348 | 38; **94**; 167 | 47; 155; **974** | p99 100; 200 |
+| One write's exposure: p50; p99 | 35; 74 | 35; 95 | 32; 62 | 35; 79 | The limit is 25. |
+| The worst log's lag by any node: p50; p99 | 81; 167 | 136; 455 | 73; 137 | 81; 185 | p99 150 |
+| By its owner | 123; 491 | 136; 455 | 137; 343 | 113; 362 | p99 300 |
+| Worst exposure when a DR machine is lost, twice; goes silent | 133, 127; 136 | 298, 348; 140 | 167, 136; 99 | 158, 133; 160 | 200 |
+| When a primary server is killed, twice; a machine goes silent | 146, 208; 161 | 234, 157; 119 | 96, 116; 72 | 203, 974; 73 | 200 |
+| A write: p50; p99 | 28; 352 | 49; 340 | 49; 188 | 30; 118 | p99 60. The limit is 7. |
+| A read: p50; p99 | | | 25; 143 | | p99 25 |
+| Writes of unknown outcome; a star includes a disaster | 250 | 31,300\* | 750 | 9,875\* | Fewer |
+| Server CPU a write, µs | 93 | 95 | 96 | 96 | 55 |
+| **Promoted: write p99 after 10 s** | **3,539** | 1,901 | Not run | **20,972** | 100 |
+| Stolen CPU, %: the median host; the worst | 10; 37 | 7; 32 | 8; 38 | 10; 27 | |
+| Covered writes read back from DR, millions | 84 | Not read | 68 | Not read | |
+
+| The newest, by stage | p50 | p99 | Half of the nodes | 90% | The last | Why the last was last |
+| --- | ---: | ---: | ---: | ---: | ---: | --- |
+| A commit through a lander | 15 | 46 | 16 | 21 | 31 | It ran at half speed. |
+| A stripe's commit on the primary; one holder's sync | 8; 1 | 33; 15 | 13; 2 | 18; 4 | 24; 16 | The same host |
+| The trip to a lander on DR | 74 | 124 | 62 | 65 | 69 | The same host |
+| The trip to its owner on DR: one batch in 1,400, and in 40,000 in the first run | 290 | 507 | 271 | 340 | 349 | Over half had no lander. |
+| A stripe's commit on DR; one holder's sync | 9; 1 | 63; 24 | 28; 2 | 40; 4 | 41; 4 | 26% stolen |
+
+The median primary host computed for 26% of its time, was in the kernel for 26%, lost 4% to the hypervisor, and was idle for 38%. For DR that was 13, 22, 12 and 47%.
+
+1. **The median write takes 40% less time than on 0.4.1,** for the same CPU. In calm seconds its p99 was 45 to 60 ms. The rest of its tail is [stretches in which one host falls behind](placing-by-load.md).
+   Exposure is lower than 0.4.1's at p99 and no lower in the median. It is no better than in the second tenth, and it met its target in one run of three.
+   One kill of a primary server cost 974 ms and made 72% of that run's worst ticks. Batches had no lander then, and I did not trace why.
+2. **No, and both runs were worse than 0.4.1's.** In the last, one host had about two thirds of its time stolen for all 40 s, and still had 7 to 14% idle. The slowest writes jumped from 2 to 18 s at second 20, just after four logs were handed over.
+   The first run had such a jump too, of 8 s, after a log went away and came back. **So a move under a deep pipeline may stall a client,** in the server or in the benchmark. That is the first thing to trace.
+3. **Together they cost no CPU that these runs can show.** With reads, the median write took 43 to 49 ms in place of 28 to 30, with and without encryption.
+
+The machines cost 44 core-hours. The full size was not run, since a tenth still misses its targets.
+
+## What stands in the way
+
+| Gap | The measurement | The next step |
+| --- | --- | --- |
+| The promoted site, and a write's tail | One starved host, or one move, puts a few logs behind by seconds. Placement made about 170 moves in seven minutes, and some hurt. | Record latency by log. Bounce a log under a deep pipeline. Then [the trials of placement](placing-by-load.md). |
+| CPU is 7 times its floor. | The kernel takes as much as the programs. A primary sends 12.5 bytes of blocks for each that is written, and more to warm its heirs. | Fewer copies in a log's own stripes, and compressing once. |
+| Exposure's p99 is 4 to 6 times its limit. | Most of the worst ticks are trips to a lander on DR, whose commit has a p99 of 47 to 63 ms. | Trace the kill above. Then two halves and a parity across landers, which is untried. |
+| A read takes as long as a write. | It waits for a commit as its proof. | Not designed. |
