@@ -12,6 +12,7 @@ from .host import Host
 from .meeting import common_start
 from .plan import RUNS, Plan
 from .server import Server
+from .witness import create_witness
 
 PHASES = {
     "start": "start what does not run; clients wait until DR is current",
@@ -62,6 +63,7 @@ def declare_plan(parser: argparse.ArgumentParser) -> None:
     add("--base-port", type=int, default=7400, help="as for harbor init")
     add("--listen", default="0.0.0.0", help="the address to bind; empty for each host's own")
     add("--encrypt", action="store_true", help="both sites, at rest")
+    add("--witness", action="store_true", help="at the first client; DR then promotes itself")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting for both sites")
 
 
@@ -94,6 +96,7 @@ def make_plan(options: argparse.Namespace) -> None:
     options.logs = options.logs or options.primary_nodes
     options.rate = options.rate or 5000 * options.primary_nodes
     options.meeting_port = options.base_port + 999
+    options.witness_port = options.base_port + 998 if options.witness else None
     plan = Plan(**{field.name: getattr(options, field.name) for field in fields(Plan)})
     if len(set(plan.hosts)) < len(plan.hosts):
         raise RuntimeError("a host is named twice")
@@ -106,6 +109,8 @@ def make_plan(options: argparse.Namespace) -> None:
                 [f"--base-port={options.base_port}", *listen,
                  *(["--encrypt"] if options.encrypt else []),
                  *(f"--set={setting}" for setting in options.set)])
+    if options.witness:
+        create_witness(plan)
     print("slow:", *plan.slow_hosts("primary"), *plan.slow_hosts("dr"))
     for fault in plan.faults():
         print(f"{fault.second:4.0f} to {fault.ends:4.0f} s: {fault.kind} on {fault.host}:",

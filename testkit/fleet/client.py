@@ -3,10 +3,12 @@
 import json
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
 from ..launcher.shell import run, wait_for
+from . import witness
 from .host import Host, sleep_until
 from .plan import FLOW_SECONDS, PROMOTE_AT, PROMOTED_LOAD_AT, RUNS, SITES
 from .watch import watching
@@ -23,6 +25,10 @@ class Client:
     @property
     def index(self) -> int:
         return self.host.plan.clients.index(self.host.name)
+
+    @property
+    def has_witness(self) -> bool:
+        return self.index == 0 and self.host.plan.witness_port is not None
 
     def record(self, load: str) -> Path:
         return self.host.out / f"{load}-{self.index}.rec"
@@ -52,6 +58,8 @@ class Client:
     def start(self) -> None:
         wait_for(lambda: all(self.host.status(site).get("current") for site in SITES),
                  "DR to be current", poll_seconds=2)
+        if self.has_witness:
+            witness.start_witness(self.host)
         print("DR is current")
 
     def fill(self) -> None:
@@ -79,8 +87,16 @@ class Client:
         exposure = ["--exposure", plan.file("dr"), "--exposure-password-file",
                     self.password_file("dr")] if plan.exposure else []
         command = self.full_load("primary", load, self.number, at, *exposure, "--seconds", *ending)
-        with watching(self.host, load, at):
+        with watching(self.host, load, at), ThreadPoolExecutor() as pool:
+            fails_over = disaster and self.has_witness
+            failover = pool.submit(self.time_failover, at + plan.seconds) if fails_over else None
             self.offer(command, "primary", at + min(FLOW_SECONDS, plan.calm))
+        if failover:
+            failover.result()
+
+    def time_failover(self, disaster_at: float) -> None:
+        self.host.note(f"promoted{self.number}-failover",
+                       seconds=witness.seconds_until_dr_writes(self.host, disaster_at))
 
     def restart(self, at: float) -> None:
         if self.index != 0:
@@ -100,7 +116,10 @@ class Client:
 
     def promote(self, at: float) -> None:
         plan, load = self.host.plan, f"promoted{self.number}"
-        if self.index == 0:
+        if self.has_witness:
+            if not self.host.notes(f"{load}-failover"):
+                self.time_failover(at)
+        elif self.index == 0:
             sleep_until(at + PROMOTE_AT)
             began = time.monotonic()
             print(self.host.verb("dr", "promote", "--yes")[-300:])
@@ -142,4 +161,4 @@ class Client:
             raise RuntimeError("DR does not hold all that it must")
 
     def stop(self) -> None:
-        """A client leaves nothing running."""
+        self.host.kill([witness.NAME])

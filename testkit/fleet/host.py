@@ -78,12 +78,14 @@ class Host:
         """Wakes them, or starts those that do not run."""
         self.signal(names, signal.SIGCONT)
         for name in names:
-            if self.pids([name]):
-                continue
-            pid = self.harbor.launch(
-                self.out / "logs" / f"{name}.log", "etcd" if name in self.etcd else "node", "-c",
-                self.plan.file(str(self.site)), name, start_new_session=True).pid
-            self.pid_file(name).write_text(f"{pid} {stat_of(pid)[19]}")
+            if not self.pids([name]):
+                self.launch(name, "etcd" if name in self.etcd else "node", "-c",
+                            self.plan.file(str(self.site)), name)
+
+    def launch(self, name: str, *arguments: object) -> None:
+        pid = self.harbor.launch(self.out / "logs" / f"{name}.log", *arguments,
+                                 start_new_session=True).pid
+        self.pid_file(name).write_text(f"{pid} {stat_of(pid)[19]}")
 
     def kill(self, names: list[str]) -> None:
         self.signal(names, signal.SIGKILL)

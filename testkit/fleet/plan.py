@@ -17,7 +17,7 @@ RUNS = 4
 # Seconds into a phase.
 FLOW_SECONDS = 12  # The load must be flowing.
 PROMOTE_AT = 2
-PROMOTED_LOAD_AT = 12
+PROMOTED_LOAD_AT = 20
 
 
 @dataclass
@@ -41,6 +41,7 @@ class Plan:
     etcd_alone: bool
     listen: str
     meeting_port: int
+    witness_port: int | None
     logs: int
     rate: int
     txn_percent: int

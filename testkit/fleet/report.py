@@ -73,6 +73,8 @@ class Report(Outputs):
         load = f"promoted{self.number}"
         for promotion in self.notes(f"{load}-promotion"):
             yield "Promotion, s", f"{promotion['seconds']:.1f}"
+        for failover in self.notes(f"{load}-failover"):
+            yield "From the disaster to a write, unattended, s", f"{failover['seconds']:.1f}"
         if self.records(load):
             promoted = self.merge(load, "--from", SETTLING_SECONDS)
             p99 = (promoted["write_ms"] or {}).get("p99", math.nan)

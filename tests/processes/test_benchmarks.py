@@ -111,6 +111,16 @@ def test_hosts_play_one_schedule_and_the_report_merges_it(fleet, tmp_path):
     assert "| Hosts: the median; 90%; the highest |" in table
 
 
+@pytest.mark.parametrize("fleet", [["--witness", "--encrypt", "--clients", "127.0.0.11",
+                                    "--seconds", 11, "--promoted-seconds", 12]], indirect=True)
+def test_with_a_witness_dr_promotes_itself_and_takes_the_load(fleet, tmp_path):
+    for phase in (["fill"], ["run", "--disaster"], ["promote"], ["check"]):
+        list(map(finish, fleet(*phase)))
+    table = finish(python("-m", "testkit.fleet.report", tmp_path / "out", *PROGRAMS[2:]))
+    assert re.search(r"\| From the disaster to a write, unattended, s \| \d", table)
+    assert "| Records that passed | 3 of 3 |" in table
+
+
 @pytest.mark.parametrize("fleet", [["--depth", "--primary-nodes", 16, "--logs", 4, "--seconds", 20,
                                     "--period", 12, "--slow-share", 0]], indirect=True)
 def test_the_depth_run_loses_disks_in_turn_and_reports_sizes(fleet, tmp_path):
