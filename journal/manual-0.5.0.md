@@ -19,6 +19,8 @@ Shortening sentences throughout was not tried: the pages were already terse, and
 
 Three statements were out of date. Two pages said that a standby never promotes itself, and one that users never reach a peer. The architecture page also said that timers decide only when to act, although a takeover waits only briefly for its peers.
 
+The README's disaster was run as it is shown. So were a key's rotation, a third cluster, and the witness's example, on an encrypted pair. The tests run the tutorial and the runbook.
+
 ## Figures that left the manual
 
 These are from earlier builds, and were not measured again.
@@ -45,6 +47,7 @@ Each time ends when one client had written to eight slots, over TLS. The figures
 - Offered twice their peak, two sites that shared one saturated disk did 68 to 98% of that peak and lagged up to 6 s.
 - With a `storage.memory` of 128 MiB, pushes and pops on 1,000 long lists of one log did only 12,000 commands a second.
 - Beside a client that keeps writing values of 15 MiB, other writes to that log take about 150 ms at p99.
+- In a simulated site of 2,000 nodes, `recover` took 16 seconds to open every log.
 - Without its profile (`PACKAGED=build`), the program cost about 5% more CPU on a primary.
 
 ### Long runs of tests
