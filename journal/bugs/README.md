@@ -429,6 +429,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [After `recover`, an interrupted cut could not be given up](recover-forbids-giving-up-a-cut.md)
 - [A redirected wait overtook its write](redirected-wait-overtakes-its-write.md)
 - [A client that kept sending never heard that its log had moved](moved-is-withheld-from-a-busy-client.md)
+- [A deep pipeline took seconds to be redirected](redirects-take-a-round-trip-each.md)
 - [A refused `peer add` cut off the real peer](refused-peer-add-cuts-off-the-real-peer.md)
 - [Beside a lost extent, readable writes could not be exported](rejoin-beside-a-lost-extent-exports-nothing.md)
 - [A relay that booted with clocks ahead expired keys on the site beyond it](relay-passes-on-its-boots-wrong-time.md)

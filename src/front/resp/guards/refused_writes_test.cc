@@ -258,6 +258,7 @@ class AnnouncedWrite : public SessionTest {
   Task<Empty> Tell(std::vector<uint64_t> writes) {
     co_await Sleep(10ms);
     owner.expected_writes.Expect(writes);
+    told += writes.size();
     co_return {};
   }
 
@@ -267,6 +268,7 @@ class AnnouncedWrite : public SessionTest {
     return waiter.Replies();
   }
 
+  size_t told = 0;
   FakeRouter owners_logs;
   Node owner{owners_logs, options};
   Caller waiter{world, owner};
@@ -298,6 +300,33 @@ TEST_F(AnnouncedWrite, IsRedirectedThoughItsClientKeepsSending) {
   EXPECT_THAT(caller.Replies(), testing::MatchesRegex("-MOVED [^ ]+ [^ ]+"));
   world.RunFor(10ms);
   EXPECT_THAT(caller.Replies(), HasSubstr("-MOVED"));
+}
+
+TEST_F(AnnouncedWrite, ADeepPipelineTakesAFewCallsAndNoRedirectLeavesBeforeItsOwn) {
+  constexpr size_t kWrites = 20'000;
+  Bytes writes;
+  for (size_t write = 0; write < kWrites; ++write) {
+    writes += fmt::format("SET {{b}}{} {}\n", write, Bytes(200, 'x'));
+  }
+  told = 0;
+  Caller& caller = Connect();
+  caller.SendBytes(writes);
+  size_t redirected = 0;
+  for (int ms = 0; ms < 70; ++ms) {
+    redirected += std::ranges::count(caller.Replies(), '-');
+    ASSERT_LE(redirected, told);
+  }
+  EXPECT_EQ(redirected, kWrites);
+}
+
+TEST_F(AnnouncedWrite, KeepsNoWriteToAnotherLogFromRunning) {
+  Caller& caller = Connect();
+  caller.Send("INCR b");
+  caller.Send("INCR a");
+  EXPECT_EQ(Connect().Ask("GET a"), "$1 1");
+  EXPECT_EQ(caller.Replies(), "");
+  world.RunFor(10ms);
+  EXPECT_THAT(caller.Replies(), testing::MatchesRegex("-MOVED [^ ]+ [^ ]+ :1"));
 }
 
 // In both, the caller has not awaited its write, and the library has yet to send it again.

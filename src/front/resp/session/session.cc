@@ -1,5 +1,7 @@
 #include "front/resp/session/session.h"
 
+#include <algorithm>
+
 #include "core/base/checksum.h"
 
 namespace harbor::resp {
@@ -16,6 +18,9 @@ constexpr size_t kLeastBacklogBytes = 256 * kKiB;
 constexpr size_t kOutputBytesBeforeLogin = 16 * kKiB;
 // About what a pending wait holds besides its arguments: coroutine frames and a timer.
 constexpr size_t kBytesPerWait = 2 * kKiB;
+// Once so many redirected keys await the next call to one owner, no more requests are taken. The
+// call has room for as many again, from the requests that were.
+constexpr size_t kFullAnnouncement = 4096;
 
 constexpr std::string_view kNoRoomToWait =
     "ERR the node has no room to keep this command waiting; send less behind it";
@@ -125,7 +130,6 @@ void Session::Step() {
 }
 
 void Session::NoteWrite(LogId log, BytesView key, RefusedWrites::Fate fate) {
-  constexpr size_t kMostAnnounced = 4096;
   ExpectedWrites& expected = node_.expected_writes;
   const uint64_t write = ExpectedWrites::NameOf(client_.Sender(), Crc32c(key));
   const bool is_redirected = fate == RefusedWrites::Fate::kRedirected;
@@ -134,16 +138,21 @@ void Session::NoteWrite(LogId log, BytesView key, RefusedWrites::Fate fate) {
       !node_.view().settings.TakesWrites())
     return;
   std::vector<uint64_t>& writes = redirected_[node_.view().OwnerOf(log).node];
-  if (writes.size() < kMostAnnounced) writes.push_back(write);
+  if (writes.size() < 2 * kFullAnnouncement) writes.push_back(write);
 }
 
+// Requests are taken during a call, and the next call is for all of those. Otherwise a connection
+// would get one read of its socket in each round trip, for its other logs too.
 Task<> Session::AnnounceRedirected() {
   while (!redirected_.empty()) {
+    // A write is noted before its reply gets here, so no redirect in these is left to a later call.
+    const size_t covered_bytes = output_.size() - announced_bytes_;
     co_await node_.expected_writes.Announce(std::exchange(redirected_, {}));
+    announced_bytes_ += covered_bytes;
+    wake_();
   }
   is_announcing_ = false;
   announced_bytes_ = output_.size();
-  wake_();
 }
 
 void Session::Advance() {
@@ -185,7 +194,8 @@ size_t Session::IntakeRoom() const {
 
 bool Session::MayTakeRequests() {
   if (out_of_input_ || lone_ || client_.quitting || pipeline_.broken()) return false;
-  if (pipeline_.blocked() || is_announcing_) return false;
+  const auto is_full = [](const auto& call) { return call.second.size() >= kFullAnnouncement; };
+  if (pipeline_.blocked() || std::ranges::any_of(redirected_, is_full)) return false;
   if (pipeline_bytes_ >= kPipelineBytes || output_.size() >= OutputRoom()) return false;
   if (IntakeRoom() == 0) return false;
   if (awaits_peer()) return account_.MayHoldForLong();
