@@ -33,7 +33,6 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [An old peer stops a primary again for a loss that it accepted (open)](old-peer-stops-a-primary-for-an-accepted-loss.md)
 - [`recover` waits for a node that was off while the others restarted (open)](roll-call-is-not-renewed-below-full-width.md)
 - [A drill entered a backup by ways that no agent had noted (partly open)](drill-enters-a-backup-unnoted.md)
-- [Settling the rival changes of a user can drop every value (open for three sites)](settling-rivals-drops-every-value.md)
 - [`recover` can forget a time alone (open)](recover-forgets-a-time-alone.md)
 - [`SCAN` without etcd overlooked a node that had just joined (partly open)](scan-overlooks-a-new-node.md)
 - [An heir that was put back promoted itself without confirmed writes (partly open)](heir-that-was-put-back-promotes-itself.md)
@@ -789,6 +788,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [A failover that was refused after its grant stopped both sites](refused-failover-stops-both-sites.md)
 - [A grant that was called off blocked a later cold start](old-grant-blocks-a-cold-start.md)
 - [One site's change of a user undid the other's](rival-change-undoes-a-whole-user.md)
+- [Settling the rival changes of a user could drop every value](settling-rivals-drops-every-value.md)
 - [A removed peer could still change users](removed-peer-changes-users.md)
 - [A standby whose last user was removed asked for no password](standby-with-no-user-left-is-open.md)
 - [A standby passed on a dead primary's slot map](standby-passes-on-a-dead-primarys-map.md)

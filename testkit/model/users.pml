@@ -15,6 +15,7 @@
  *   NO_REPLACING   a change leaves those of the other site standing
  *   REVIVES        a merge brings back a change that has been replaced
  *   REUSES_COUNT   a site that has forgotten its last change, as `recover` may, uses that count again
+ *   DROPS_LOSERS   a command that leaves a field as it is drops the rival that has lost, where it should only mark it
  */
 
 #ifndef CHANGES
@@ -120,6 +121,9 @@ inline Act(site) {
   :: made < CHANGES -> Change(site, EXISTS, 2)
   :: made < CHANGES -> Change(site, ACCESS, 1)
   :: made < CHANGES -> Change(site, ACCESS, 2)
+#ifdef DROPS_LOSERS
+  :: FindWinner(site, ACCESS); value[(value[i] == winner -> i + 1 : i)] = 0
+#endif
   :: Copy(MESSAGE, site)
   :: Merge(site)
   fi;

@@ -12,6 +12,7 @@ from test_model import check
     ("NO_REPLACING", "is_chosen"),
     ("REVIVES", "is_chosen"),
     ("REUSES_COUNT", "keeps_losers"),
+    ("DROPS_LOSERS", "keeps_losers"),
 ])
 def test_the_rules_hold_and_each_is_needed(defines, broken):
     assert f"{broken} fails" in check(f"--model=users {defines}")

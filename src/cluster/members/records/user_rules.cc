@@ -48,6 +48,8 @@ constexpr auto kFields = std::to_array<FieldRule>({
 // The first record of a file's user takes the fields that were not changed from that file. Those
 // give way to any change.
 constexpr uint64_t kIsChosen = uint64_t{1} << 63;
+// An operator has been told that it lost. That ends the warning, and leaves its rank as it was.
+constexpr uint64_t kIsSeen = uint64_t{1} << 62;
 constexpr int kCautionShift = 48;
 
 // Among equally cautious rivals, that of the later era wins, and then the primary's.
@@ -59,16 +61,24 @@ uint64_t RankOf(const Settings& own, bool is_chosen, uint8_t caution) {
 
 bool IsChosen(const Change& change) { return (change.rank & kIsChosen) != 0; }
 
+bool IsSeen(const Change& change) { return (change.rank & kIsSeen) != 0; }
+
+bool Beats(const Change& one, const Change& other) {
+  const auto order = [](const Change& of) { return std::pair(of.rank & ~kIsSeen, *of.value); };
+  return order(one) > order(other);
+}
+
+bool HasLostTo(const Change& change, const Change& winner) {
+  return change.value && change.value != winner.value && IsChosen(change) == IsChosen(winner);
+}
+
 // Null if no change stands.
 const Change* WinnerOf(const UserRecord& record, size_t field) {
   if (field >= record.fields.size()) return nullptr;
   const Change* best = nullptr;
   for (const auto& [site, change] : record.fields[field]) {
     if (!change.value) continue;
-    if (best == nullptr ||
-        std::tie(change.rank, change.value) > std::tie(best->rank, best->value)) {
-      best = &change;
-    }
+    if (best == nullptr || Beats(change, *best)) best = &change;
   }
   return best;
 }
@@ -78,15 +88,22 @@ std::optional<Bytes> InForce(const UserRecord& record, size_t field) {
   return winner != nullptr ? winner->value : std::nullopt;
 }
 
-void ReplaceAllBut(Field& field, const Change* kept) {
+void ReplaceAll(Field& field) {
   for (auto& [site, change] : field) {
-    if (&change != kept) change.value.reset();
+    change.value.reset();
+  }
+}
+
+// They keep their values, since another site may have replaced the winner without knowing of them.
+void MarkLosersAsSeen(Field& field, const Change& winner) {
+  for (auto& [site, change] : field) {
+    if (HasLostTo(change, winner)) change.rank |= kIsSeen;
   }
 }
 
 // `recover` may drop a change that another site has heard, so its count is not used again.
 void Write(const Settings& own, Field& field, uint64_t rank, Bytes value) {
-  ReplaceAllBut(field, nullptr);
+  ReplaceAll(field);
   Change& change = field[own.id];
   change = {std::max(change.count + 1, uint64_t{own.generation} << 32), rank, std::move(value)};
 }
@@ -104,7 +121,7 @@ bool HoldsOnlyRemovals(const UserRecord& record) {
 void RecordRemoval(const Settings& own, UserRecord& record) {
   if (HoldsOnlyRemovals(record)) return;
   for (size_t i = kExistence + 1; i < record.fields.size(); ++i) {
-    ReplaceAllBut(record.fields[i], nullptr);
+    ReplaceAll(record.fields[i]);
   }
   Write(own, record.fields[kExistence], RankOf(own, true, UINT8_MAX), Bytes(kRemoved));
 }
@@ -116,7 +133,7 @@ void RecordAccount(const Settings& own, UserRecord& record, const UserAccount& a
     const FieldRule& rule = kFields[i];
     Bytes value = rule.get(account);
     if (exists && InForce(record, i) == value) {
-      ReplaceAllBut(record.fields[i], WinnerOf(record, i));
+      MarkLosersAsSeen(record.fields[i], *WinnerOf(record, i));
       continue;
     }
     const bool is_chosen = !of_file || rule.get(*of_file) != value;
@@ -124,7 +141,8 @@ void RecordAccount(const Settings& own, UserRecord& record, const UserAccount& a
   }
 }
 
-// Only a site that was put back uses a count twice.
+// A change is later once it is seen, and again once it is replaced. Only a site that was put back
+// uses a count for two changes.
 bool IsLater(const Change& one, const Change& other) {
   const auto order = [](const Change& of) {
     return std::tuple(of.count, !of.value, of.rank, of.value);
@@ -181,9 +199,9 @@ std::vector<std::string> ContestedFields(const UserRecord& record) {
   for (size_t i = 0; i < std::min(kFields.size(), record.fields.size()); ++i) {
     const Change* winner = WinnerOf(record, i);
     const auto has_lost = [&](const Change& change) {
-      if (!change.value) return false;
+      if (!change.value || IsSeen(change)) return false;
       if (!exists) return IsChosen(change) && (i != kExistence || change.value != kRemoved);
-      return change.value != winner->value && IsChosen(change) == IsChosen(*winner);
+      return HasLostTo(change, *winner);
     };
     if (std::ranges::none_of(std::views::values(record.fields[i]), has_lost)) continue;
     if (!exists) return {std::string(kFields[kExistence].word)};

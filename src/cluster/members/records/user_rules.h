@@ -7,8 +7,8 @@
 //
 // The invariant: a change of one field gives way only to a change of that field which knew of it,
 // or to a rival that is at least as cautious. Rivals are changes that did not know of each other.
-// A removal beats all its rivals, and a loser stays in the record until an operator has seen to it.
-// testkit/model/users.pml checks that.
+// A removal beats all its rivals. A loser is named until an operator has seen it, and only a new
+// change drops it, so no field of a user is ever empty. testkit/model/users.pml checks that.
 
 #include "cluster/members/records/settings.h"
 
@@ -25,13 +25,13 @@ UserRecords UsersOf(const Settings& settings);
 // Empty after a removal.
 std::optional<UserAccount> AccountIn(const UserRecord& record);
 
-// Records the fields that differ, or without an account a removal, and drops the rivals that have
-// lost. `of_file` is what this site's file has under that name. Throws kRefused.
+// Records the fields that differ, or without an account a removal, and marks the rivals that have
+// lost as seen. `of_file` is what this site's file has under that name. Throws kRefused.
 void RecordUser(Settings& own, const std::string& name, const std::optional<UserAccount>& account,
                 const std::optional<UserAccount>& of_file = {});
 // Whether all that RecordUser changed, in making `made` of `before`, is still so `now`.
 bool StillHolds(const UserRecord& before, const UserRecord& made, const UserRecord& now);
-// Words for the fields in which a rival has lost, such as "password".
+// Words for the fields in which a rival has lost unseen, such as "password".
 std::vector<std::string> ContestedFields(const UserRecord& record);
 void Merge(UserRecords& known, const UserRecords& heard);
 // Throws kRefused if the cluster cannot store users now.

@@ -1,6 +1,5 @@
 #include "cluster/members/records/user_rules.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace harbor {
@@ -210,7 +209,7 @@ TEST(UserRules, ARemovalThatSettlesARivalBeatsAnAdditionThatItHasNotHeardOf) {
   EXPECT_EQ(PasswordAfterMerging(primary, third), "removed");
 }
 
-TEST(OpenBug, TwoSitesThatSettleTheRivalsOfThreeCanDropEveryValue) {
+TEST(UserRules, TwoSitesThatSettleTheRivalsOfThreeLeaveAValue) {
   auto [primary, standby, third] = PrimaryAndTwoStandbys();
   RecordUser(primary, "app", UserAccount{"first"});
   RecordUser(standby, "app", UserAccount{"second"});
@@ -220,8 +219,22 @@ TEST(OpenBug, TwoSitesThatSettleTheRivalsOfThreeCanDropEveryValue) {
   RecordUser(third, "app", UserAccount{"later"});
   Swap(primary, third);
   Settle(third);
-  const bool has_password = !PasswordAfterMerging(standby, third).empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_password), "has_password");
+  EXPECT_EQ(PasswordAfterMerging(standby, third), "second");
+  Swap(standby, third);
+  EXPECT_EQ(ContestedFields(UsersOf(third).at("app")), Words{});
+}
+
+TEST(UserRules, ALoserThatWasSeenStillBeatsALessCautiousRivalWhichIsThenNamed) {
+  auto [primary, standby, third] = PrimaryAndTwoStandbys();
+  RecordUser(primary, "app", UserAccount{"same", 1, true});
+  RecordUser(standby, "app", UserAccount{"same", 2, true});
+  Swap(primary, third);
+  Swap(primary, standby);
+  Settle(standby);
+  RecordUser(third, "app", UserAccount{"same", 3, false});
+  Swap(standby, third);
+  EXPECT_EQ(AccountIn(UsersOf(third).at("app")), (UserAccount{"same", 2, true}));
+  EXPECT_EQ(ContestedFields(UsersOf(third).at("app")), (Words{"access", "confirming"}));
 }
 
 TEST(UserRules, NothingIsRecordedBelowLevelFourOrWhileFrozenOrBeyondTheLimit) {
