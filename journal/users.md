@@ -31,7 +31,7 @@ So etcd won after all. Its two drawbacks above are met by the settings, which ev
 | Where may the command run? | At any site that is not frozen. | Only at the primary would leave no way to revoke a password at a standby whose primary is down. |
 | What if etcd does not answer? | An error, which names `--file`. | Falling back to the file would report a removal that a record overrides. |
 | What if the other site does not confirm? | It succeeds, and warns. | Failing would make the runbook's step after a disaster always fail. |
-| Are the files' users merged? | No. They are compared. | Each site's `admin` has its own password. Hashes are salted, so one password that was set twice looks like two, and is only a note. |
+| Are the files' users merged? | No. They are compared. | A site may have an `admin` of its own, though [a new pair shares one](bugs/new-pair-has-two-admin-passwords.md). Hashes are salted, so one password that was set twice looks like two, and is only a note. |
 
 The call carries the news of promotions too, and a deposed site stores no users. Otherwise an old primary could learn that a user no longer confirms before it learned that it was replaced.
 

@@ -616,6 +616,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [An import made its source evict keys, refuse writes or drop it](import-fills-its-sources-memory.md)
 - [After a failover of either side, an import left deleted keys behind](import-loses-its-notes-in-a-failover.md)
 - [`init` let every local user read the hashes of passwords](init-lets-everyone-read-password-hashes.md)
+- [A new pair had two passwords for `admin`](new-pair-has-two-admin-passwords.md)
 - [An interrupted `restore --json` never printed its undo time](json-restore-loses-its-undo-time.md)
 - [A killed run took confirmed writes out of the default restore](killed-run-sets-the-backup-back.md)
 - [A 3x standby's last node withheld the last confirmed key](last-confirmed-key-is-withheld.md)

@@ -3,6 +3,8 @@
 import base64
 import contextlib
 import ssl
+import stat
+import tomllib
 import urllib.error
 import urllib.request
 
@@ -11,11 +13,15 @@ import pytest
 from harness import Connection, ReplyError, Writer, wait_until
 
 
+def admin_login(site):
+    return "admin", (site.tls_dir / "admin.password").read_text().strip()
+
+
 @pytest.fixture
 def site(init_site):
     site = init_site("east", "--role", "primary", "--nodes", 3, "--secure").start_all()
     site.tls = ssl.create_default_context(cafile=site.tls_dir / "ca.crt")
-    site.admin = ("admin", (site.tls_dir / "admin.password").read_text().strip())
+    site.admin = admin_login(site)
     site.nodes = site.processes("node")
     return site
 
@@ -216,3 +222,43 @@ def test_a_standby_whose_last_user_was_removed_stays_shut_after_a_restart(start_
         connection.call("DBSIZE")
     with pytest.raises(urllib.error.HTTPError, match="401"):
         urllib.request.urlopen(f"http://{node['http']}/metrics")
+
+
+def test_a_new_pair_has_one_admin_who_logs_in_after_a_disaster(init_site):
+    shape = ("--nodes", 3, "--logs", 1, "--code", "3x", "--secure")
+    dr = init_site("dr", "--role", "standby", *shape)
+    east = init_site("east", "--role", "primary", *shape, "--peer", dr.config)
+    tls = ssl.create_default_context(cafile=east.tls_dir / "ca.crt")
+    tls.load_verify_locations(dr.tls_dir / "ca.crt")
+    login = admin_login(east)
+    assert stat.S_IMODE((east.tls_dir / "admin.password").stat().st_mode) == 0o600
+    for site in (dr, east):
+        site.start_all()
+    wait_until(lambda: east.client(tls=tls, auth=login).call("SET", "key", "value"), "a write")
+    east.wait_mirrored("dr")
+    # Once the primary names this user, it has compared the two files.
+    give_password(east, "add", "extra", "secret", "--access", "read-only", "--file")
+
+    def problems():
+        return [one["problem"] for one in east.status()["advice"] if one["topic"] == "users"]
+
+    assert wait_until(problems, "the comparison") == [
+        "dr lacks these users of the primary's file: extra."]
+
+    for name in list(east.running):
+        east.kill(name)
+    dr.run("promote", "--yes", "--force")
+    assert dr.client(tls=tls, auth=login).call("GET", "key") == b"value"
+
+
+@pytest.mark.parametrize("kept", [None, "not its password\n"])
+def test_init_makes_a_new_password_if_the_peers_is_not_at_hand(init_site, kept):
+    dr = init_site("dr", "--role", "standby", "--secure")
+    (dr.tls_dir / "admin.password").unlink()
+    if kept:
+        (dr.tls_dir / "admin.password").write_text(kept)
+    east = init_site("east", "--role", "primary", "--secure", "--peer", dr.config)
+    assert admin_login(east)[1] not in ("", "not its password")
+    hashes = [tomllib.loads(site.config.read_text())["users"][0]["password_hash"]
+              for site in (dr, east)]
+    assert hashes[0] != hashes[1]

@@ -16,6 +16,38 @@ namespace fs = std::filesystem;
 // holders.
 size_t EnoughNodes(Code code) { return std::max<size_t>(code.width() + code.m, MostHolders(code)); }
 
+constexpr const char* kAdminName = "admin";
+
+fs::path AdminPasswordFile(const Config& config) { return config.tls_dir / "admin.password"; }
+
+struct AdminLogin {
+  std::string password;
+  std::string hash;  // Sites compare hashes, which are salted, so it is shared too.
+  std::string peer;  // Whose it is, if not new.
+};
+
+// Empty if the peer's folder lacks the password that its file asks of `admin`.
+std::optional<AdminLogin> AdminLoginOf(const Config& peer) {
+  const User* admin = FindUser(peer.clients.users, kAdminName);
+  if (admin == nullptr || admin->access != Access::kAdmin) return std::nullopt;
+  try {
+    std::string password = ReadPassword(AdminPasswordFile(peer));
+    if (!PasswordMatches(password, admin->password_hash)) return std::nullopt;
+    return AdminLogin{std::move(password), admin->password_hash, peer.name()};
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+// A peer's, so that a client still logs in once that peer is promoted.
+AdminLogin ChooseAdminLogin(const std::vector<Config>& peers) {
+  for (const Config& peer : peers) {
+    if (std::optional<AdminLogin> login = AdminLoginOf(peer)) return std::move(*login);
+  }
+  const std::string password = NewPassword();
+  return {password, HashPassword(password)};
+}
+
 class Init : public Verb {
  public:
   void Declare(CLI::App& app) override {
@@ -48,9 +80,10 @@ class Init : public Verb {
       peers.push_back(LoadConfig(path));
     }
     Config config = Describe(peers);
-    const std::string password = NewPassword();
+    AdminLogin admin;
     if (config.client_tls) {
-      config.clients.users = {{"admin", HashPassword(password), Access::kAdmin}};
+      admin = ChooseAdminLogin(peers);
+      config.clients.users = {{kAdminName, admin.hash, Access::kAdmin}};
     }
 
     // Nothing is written until the file is known to be good, and the file comes last.
@@ -70,22 +103,22 @@ class Init : public Verb {
     for (const Config& peer : peers) {
       TrustEachOther(config, peer);
     }
-    const fs::path password_file = config.tls_dir / "admin.password";
-    if (config.client_tls) WriteWholeFile(password_file, password + "\n", 0600);
+    if (config.client_tls) WriteWholeFile(AdminPasswordFile(config), admin.password + "\n", 0600);
     fs::remove(unfinished);
     SaveConfig(path_, ConfigText(config));
 
-    Report(config, password_file);
+    Report(config, admin.peer);
     return kExitSuccess;
   }
 
  private:
-  void Report(const Config& config, const fs::path& password_file) const {
+  void Report(const Config& config, const std::string& admins_peer) const {
     fmt::print("Wrote {}: {} nodes, {} logs, {}.\nCertificates are in {}.\n", path_,
                config.nodes.size(), config.core.initial.logs, CodeText(config.core.initial.code),
                config.tls_dir.string());
     if (config.client_tls) {
-      fmt::print("The password of 'admin' is in {}.\n", password_file.string());
+      fmt::print("The password of 'admin' is in {}.\n", AdminPasswordFile(config).string());
+      if (!admins_peer.empty()) fmt::print("It is the same as at {}.\n", admins_peer);
     }
     if (config.keys) fmt::print("{}", WhatToKeep(config));
     placement_.ReportMachines(config);
