@@ -53,4 +53,3 @@ With incompressible values of 4 KiB, at 4,000 a second for 20 s, the CPU seconds
 ## Left
 
 - `keys rewrap` leaves a ring that takes only the new master key, so the ring and the cluster's file must be deployed together. The format allows a copy for each of two.
-- RocksDB's manifest may keep the first and last key of a replaced table, under the newest data key.

@@ -14,8 +14,6 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [A 3x log waits after a power cut that takes its nodes one by one (open below ten nodes)](3x-log-waits-after-an-uneven-power-cut.md)
 - [A 3x log waits after a power cut of six nodes in uneven domains (open)](3x-log-waits-in-uneven-domains.md)
 - [Commits through streams add two waits (partly open)](streams-add-two-waits.md)
-- [`keys rewrite` keeps deleted rows for an older snapshot (open)](rewrite-keeps-rows-for-an-older-snapshot.md)
-- [The cache stores an old table under the newest key (open)](cache-stores-old-tables-under-the-new-key.md)
 - [Disks with no room for the smallest merge stayed full (partly open)](disks-too-full-for-any-merge.md)
 - [Overload on one saturated disk shunned nodes (partly open)](overload-on-one-saturated-disk.md)
 - [The last site of a ring loses a replaced primary (open)](last-site-of-a-ring-loses-a-replaced-primary.md)
@@ -234,6 +232,9 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [After a power cut, logs took no write for as long again as it had lasted](read-during-a-new-term-stalls-the-log.md)
 - [Repair put a third block in a rack, beside a holder that it did not know](block-placed-beside-an-unknown-holder.md)
 - [Below full width, seconds of acknowledged keys gave errors](joined-run-hides-acknowledged-keys.md)
+- [`keys rewrite` kept deleted rows for an older snapshot](rewrite-keeps-rows-for-an-older-snapshot.md)
+- [The cache stored an old table under the newest key](cache-stores-old-tables-under-the-new-key.md)
+- [A log's manifest kept the names of erased keys](manifest-keeps-erased-keys.md)
 - [A ring that lacked a key was changed, and then deployed over the latest](stale-ring-is-changed-and-deployed.md)
 - [`recover` with an old ring stopped logs that were serving](recover-fences-logs-before-it-finds-a-key-missing.md)
 - [A recovered standby served on after its stream turned out to have had more](recovered-standby-ignores-its-streams-witness.md)

@@ -4,6 +4,7 @@ import json
 import re
 import secrets
 import shutil
+from pathlib import Path
 
 import pytest
 
@@ -206,6 +207,49 @@ def test_recover_with_an_old_ring_fences_no_log(init_site, tmp_path):
     plant(site.client(), 100)
 
 
+def test_the_cache_keeps_a_table_under_that_tables_key(init_site):
+    site = init_site("one", *SMALL_SITE, "--encrypt").start_all()
+    values = plant(site.client())
+    site.run("checkpoint")
+    nodes = site.processes("node")
+
+    def cached():
+        """Pairs of a range's name and its key's."""
+        return {tuple(file.name.rsplit(".", 1))
+                for node in nodes for file in Path(node["data_dir"]).glob("cache/*")}
+
+    site.wait_all_up()
+    earlier = dict(cached())
+    site.run("keys", "rotate")
+    for node in nodes:
+        site.kill(node["name"])
+        shutil.rmtree(Path(node["data_dir"]) / "cache", ignore_errors=True)
+    for node in nodes:
+        site.start(node)
+    wait_until(lambda: earlier.keys() & dict(cached()).keys(), "an old table to be cached again")
+    assert {key[:2] for name, key in cached() if name in earlier} == {"1-"}
+    site.wait_serving()
+    assert site.client().pipeline([("GET", key) for key in values]) == list(values.values())
+
+
+def test_a_manifest_that_grows_across_changes_of_key_is_read_again(init_site):
+    site = init_site("one", *SMALL_SITE).start_all()
+    values = {}
+    for verb in ("enable", "rotate"):
+        site.wait_all_up()
+        for batch in ("before", "first", "second"):
+            if batch == "first":
+                site.run("keys", verb)
+            values |= plant(site.client(), 100, verb + batch)
+            site.run("checkpoint")
+        for node in site.processes("node"):
+            site.kill(node["name"])
+        for node in site.processes("node"):
+            site.start(node)
+        site.wait_serving()
+        assert site.client().pipeline([("GET", key) for key in values]) == list(values.values())
+
+
 def test_it_is_turned_on_and_rotated_under_load_and_a_customer_is_erased(start_pair, tmp_path):
     pair = start_pair(**SMALL_PAIR)
     client = pair.client("primary")
@@ -309,8 +353,6 @@ def test_an_imports_notes_name_no_key_if_they_are_encrypted(init_site, start_red
     target.assert_same_as(source)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/rewrite-keeps-rows-for-an-older-snapshot.md")
 def test_a_rewrite_drops_deleted_rows_that_a_verify_has_seen(start_pair):
     pair = start_pair(encrypt=True, logs=1, **SMALL_PAIR)
     client = pair.client("primary")

@@ -17,8 +17,8 @@ constexpr int kTries = 6;
 constexpr Duration kRetryPause = 500ms;
 
 void AddFile(Found& found, const StoredFile& file, User user) {
-  // A small file is in the directory itself.
-  if (!file.extents.empty()) found.emplace(file.key ? file.key->id : KeyId{}, user);
+  // A small file with no key of its own has the directory's.
+  if (file.key || !file.extents.empty()) found.emplace(file.key ? file.key->id : KeyId{}, user);
 }
 
 void AddFiles(Found& found, const StoredFiles& files, User user) {

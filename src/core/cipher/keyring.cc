@@ -30,6 +30,12 @@ std::optional<CipherKey> Keyring::Newest() const {
   return Get(keys_.newest());
 }
 
+std::optional<CipherKey> Keyring::Find(KeyId id) const {
+  const std::lock_guard lock(mutex_);
+  if (!keys_.live.contains(id)) return std::nullopt;
+  return Get(id);
+}
+
 void Keyring::Use(KeyId id) {
   const std::lock_guard lock(mutex_);
   wanted_ = std::max(wanted_, id);

@@ -33,6 +33,8 @@ class Keyring {
   // Blocks, and throws, as the source does. Yields the ids of the live keys that it found.
   std::vector<KeyId> Reload();
   std::optional<CipherKey> Newest() const;
+  // Empty unless it holds that very key.
+  std::optional<CipherKey> Find(KeyId id) const;
 
   // Writes with this key from now on, unless it has a later one in use. A restored etcd may name
   // a retired key, for which the next live one stands.

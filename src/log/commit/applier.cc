@@ -6,6 +6,7 @@
 #include "core/runtime/racers.h"
 #include "log/commit/warm_tails.h"
 #include "log/directory/filling_room.h"
+#include "log/state/erasure.h"
 
 namespace harbor {
 namespace {
@@ -29,6 +30,10 @@ constexpr uint64_t kSlowestTablePace = 4 * kMiB;
 constexpr uint64_t kCompactionHalvings = 2;
 // A log slower than this has only heartbeats.
 constexpr uint64_t kIdleBytesPerSecond = 2 * kKiB;
+
+Task<> PurgeInto(std::shared_ptr<bool> is_complete, HasPurge& engine) {
+  *is_complete = co_await engine.Purge();
+}
 
 }  // namespace
 
@@ -292,6 +297,21 @@ Task<> Applier::UntilSettlingMayNeverEnd() const {
 Task<> Applier::Reclaim() {
   co_await SnapshotFrom(0);
   co_await InEngine(engine_->Reclaim());
+}
+
+Task<> Applier::Purge() {
+  co_await Flush();
+  co_await SnapshotFrom(0);
+  auto* engine = dynamic_cast<HasPurge*>(engine_.get());
+  if (engine == nullptr) co_return;
+  const auto is_complete = std::make_shared<bool>();  // The call may outlive this one.
+  co_await InEngine(PurgeInto(is_complete, *engine));
+  if (*is_complete) co_return;
+  Fail(
+      Fault::kNoSpace,
+      "the disks lack room to rewrite all of log {}, so it may keep deleted rows; free some space, "
+      "and run this again",
+      Raw(context_.claim.log()));
 }
 
 Task<> Applier::ApplyBorrowed(std::vector<RunPtr> runs) {

@@ -66,6 +66,8 @@ class Applier {
   Task<> Settle();
   // As Engine::Reclaim.
   Task<> Reclaim();
+  // Flushes, and then is as HasPurge::Purge. Throws kNoSpace if that left something out.
+  Task<> Purge();
 
  private:
   Task<> Run();

@@ -153,8 +153,22 @@ Task<Bytes> DirectoryFiles::ReadBorrowed(FileRange range, Priority priority) {
   co_return co_await FileReader::Read(range.name, range.offset, range.size, priority);
 }
 
+// The directory is encrypted too, but it carries history's old files along to each later key.
 Task<> DirectoryFiles::WriteSmall(std::string name, Bytes bytes, bool append) {
-  Edit::WriteFile write{std::move(name), std::move(bytes), append};
+  Keyring& ring = context_.cluster.stripe_keys().ring();
+  const StoredFile* start = append && SizeOf(name) ? &Find(name) : nullptr;
+  Edit::WriteFile write{.name = std::move(name), .append = append};
+  std::shared_ptr<const Keyring::NewTable> encrypted;  // Its key is in use until the commit.
+  if (start != nullptr && start->key) {
+    const OffsetCipher cipher = ring.CipherOf(*start->key);
+    bytes = co_await ApplyCipher(cipher, start->size, std::move(bytes));
+  } else if (encrypted = ring.BeginTable(); encrypted) {
+    if (start != nullptr) bytes.insert(0, start->small);
+    write.append = false;
+    write.key = encrypted->key;
+    bytes = co_await ApplyCipher(encrypted->cipher, 0, std::move(bytes));
+  }
+  write.small = std::move(bytes);
   co_await directory_.Commit({.write_file = std::move(write)}).Get();
 }
 

@@ -84,6 +84,11 @@ std::optional<uint64_t> FileReader::SizeOf(const std::string& name) const {
   return Find(name).size;
 }
 
+KeyId FileReader::KeyOf(const std::string& name) const {
+  const StoredFile& file = Find(name);
+  return file.key ? file.key->id : KeyId{};
+}
+
 std::vector<ExtentRange> FileReader::Locate(const FileRange& range) const {
   const auto found = state().files.find(range.name);
   if (found == state().files.end() || found->second.extents.empty()) return {};
@@ -111,12 +116,13 @@ std::vector<ExtentRange> FileReader::Locate(const FileRange& range) const {
 Task<Bytes> FileReader::Read(std::string name, uint64_t offset, size_t size, Priority priority) {
   const StoredFile& file = Find(name);
   if (offset >= file.size) co_return Bytes();
-  if (file.extents.empty()) co_return file.small.substr(offset, size);
 
   const std::optional<OffsetCipher> cipher = CipherOf(cluster_, file);
   std::vector<ExtentRange> pieces = Locate({std::move(name), offset, size});
   Bytes bytes;
-  if (priority == Priority::kRead && pieces.size() == 1 && size <= kMaxSmallReadBytes) {
+  if (file.extents.empty()) {
+    bytes = file.small.substr(offset, size);
+  } else if (priority == Priority::kRead && pieces.size() == 1 && size <= kMaxSmallReadBytes) {
     std::vector<Result<Bytes>> read =
         co_await ReadSmallPieces(cluster_, std::move(pieces), hedges_, report_);
     bytes = std::move(*read.front());

@@ -2,12 +2,13 @@
 
 #include "log/format/directory_state.h"
 #include "log/state/engine.h"
+#include "log/state/erasure.h"
 #include "storage/stream/small_reads.h"
 
 namespace harbor {
 
 // The half of a FileStore that reads the files which a directory lists.
-class FileReader : public FileStore {
+class FileReader : public FileStore, public HasFileKeys {
  public:
   FileReader(Cluster& cluster, DamageReport report)
       : cluster_(cluster), report_(std::move(report)) {}
@@ -17,6 +18,7 @@ class FileReader : public FileStore {
   Task<Bytes> Read(std::string name, uint64_t offset, size_t size, Priority priority) override;
   Task<std::vector<Bytes>> ReadMany(std::vector<FileRange> ranges) final;
   std::optional<FileRange> LostRangeAt(const std::string& name, uint64_t offset) const final;
+  KeyId KeyOf(const std::string& name) const final;
 
  protected:
   virtual const DirectoryState& state() const = 0;

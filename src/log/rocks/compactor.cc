@@ -142,13 +142,15 @@ void Compactor::Settle() {
   WaitWhile(lock, [this] { return jobs_ > 0; });
 }
 
-void Compactor::Reclaim() {
+bool Compactor::Reclaim() {
   std::unique_lock lock(mutex_);
+  const uint64_t omissions = plan_.omissions();
   plan_.Clean(Cleaning::kEverySlice);
   // A probe keeps the tables that it began with, whose room the next merge needs. No other starts.
   WaitWhile(lock, [this] { return probing_ && plan_.cleaning() == Cleaning::kEverySlice; });
   StartWork();
   WaitWhile(lock, [this] { return plan_.cleaning() == Cleaning::kEverySlice; });
+  return plan_.omissions() == omissions;
 }
 
 // If a lookup or an ingestion is the last to let go of a table, RocksDB keeps the file until the

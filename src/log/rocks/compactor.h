@@ -52,7 +52,8 @@ class Compactor {
 
   // As Engine's.
   void Settle();
-  void Reclaim();
+  // Yields false if it may have left out tables for lack of room.
+  bool Reclaim();
   void RemoveObsoleteTables();
 
  private:

@@ -245,7 +245,8 @@ Applied Database::Open(StoredFiles stored) {
   options_.compaction_filter_factory = std::make_shared<ExpiryFilters>(*this);
   options_.sst_partitioner_factory = cuts_;
   tables_ = stored.tables;
-  env_ = rocksdb::NewCompositeEnv(NewStoreFileSystem(bridge_, std::move(stored)));
+  file_system_ = NewStoreFileSystem(bridge_, std::move(stored));
+  env_ = rocksdb::NewCompositeEnv(file_system_);
   options_.env = env_.get();
 
   rocksdb::DB* db = nullptr;
@@ -289,7 +290,7 @@ void Database::Store(const WriteBuffer::View& changes, std::shared_ptr<const Sna
   const Compactor::Flushed flushed =
       WriteTables(writer, changes, std::move(tables), applied, disks_are_full);
   ++stores_;
-  PinOvertakenReaders();
+  RenewPins();
   IngestTables(writer.paths());
   compactor_->AfterFlush(flushed);
 }
@@ -313,11 +314,30 @@ void Database::Settle() {
   bridge_->AwaitRemovals();
 }
 
-void Database::Reclaim() {
+bool Database::Reclaim() {
   const auto open = Use();
-  compactor_->Reclaim();
+  const bool is_complete = compactor_->Reclaim();
   compactor_->RemoveObsoleteTables();
   bridge_->AwaitRemovals();
+  return is_complete;
+}
+
+bool Database::Purge() {
+  {
+    const auto open = Use();
+    RenewPins();
+  }
+  if (!Reclaim()) return false;
+  const auto open = Use();
+  file_system_->StoreManifestAfresh();
+  return true;
+}
+
+bool Database::HasSnapshotBefore(Position flushed) {
+  const std::lock_guard lock(readers_mutex_);
+  return std::ranges::any_of(readers_, [flushed](const auto& reader) {
+    return !reader->dropped && reader->flushed.position < flushed;
+  });
 }
 
 Compactor::Flushed Database::WriteTables(FlushWriter& writer, const WriteBuffer::View& changes,
@@ -393,9 +413,11 @@ void Database::NoteTree(const rocksdb::ColumnFamilyMetaData& tree) {
   lock.unlock();
 }
 
-// Also releases the pins of snapshots that are gone. They cannot do that themselves, as they may
-// go on the loop, and RocksDB holds its lock across some reads.
-void Database::PinOvertakenReaders() {
+// Pins the snapshots that a Store is overtaking, and releases the pins of those that are gone. They
+// cannot do that themselves, as they may go on the loop, and RocksDB holds its lock across some
+// reads.
+void Database::RenewPins() {
+  const std::lock_guard renewing(pins_mutex_);
   std::unique_lock lock(readers_mutex_);
   const auto readers = readers_;
   lock.unlock();

@@ -36,7 +36,12 @@ class Database : public std::enable_shared_from_this<Database> {
   const Compactor::Gauges& gauges() const { return gauges_; }
   // As Engine's.
   void Settle();
-  void Reclaim();
+  // Yields false if it may have left out tables for lack of room.
+  bool Reclaim();
+  // Likewise, as HasPurge's once the earlier snapshots are gone.
+  bool Purge();
+  // Whether a snapshot may need the rows of a position before this one. Also for the loop.
+  bool HasSnapshotBefore(Position flushed);
 
   // The stored rows. It may show the first `stores` calls of Store since Open, even those still to
   // come, but never a later one. So it is exact beneath the changes that those calls are given.
@@ -61,7 +66,7 @@ class Database : public std::enable_shared_from_this<Database> {
   void IngestTables(const std::vector<std::string>& paths);
 
   void NoteTree(const rocksdb::ColumnFamilyMetaData& tree);
-  void PinOvertakenReaders();
+  void RenewPins();
   // The earliest time that any snapshot stands at, which is never after the last flush.
   WallMs ExpiryHorizon();
 
@@ -73,12 +78,14 @@ class Database : public std::enable_shared_from_this<Database> {
   const std::shared_ptr<TableCuts> cuts_ = std::make_shared<TableCuts>();
 
   std::shared_mutex open_mutex_;
+  std::shared_ptr<EngineFileSystem> file_system_;
   std::unique_ptr<rocksdb::Env> env_;
   std::unique_ptr<rocksdb::DB> db_;
 
   std::shared_ptr<const LocalTables> tables_;
   std::atomic<uint64_t> stores_ = 0;  // That have begun to add their tables.
 
+  std::mutex pins_mutex_;     // Taken before the next.
   std::mutex readers_mutex_;  // Never held across a call to RocksDB.
   std::vector<std::shared_ptr<Reader>> readers_;
   // It shows every Store that has returned, and none beyond `tree_stores_`. Null once closed.

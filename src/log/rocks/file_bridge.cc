@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/runtime/promise.h"
+#include "log/state/erasure.h"
 
 namespace harbor {
 namespace {
@@ -24,6 +25,7 @@ struct FileBridge::Call {
   std::function<Task<>(Call&)> start;
   Bytes bytes_read;
   FileBlocks blocks_read;
+  KeyId key_read{};
   std::optional<Result<>> result;
   std::condition_variable finished;
 };
@@ -148,6 +150,16 @@ FileBlocks FileBridge::ReadTogether(std::vector<FileRange> ranges) {
     return {};
   }
   return std::move(call->blocks_read);
+}
+
+KeyId FileBridge::KeyOf(const std::string& name) {
+  const auto call = Begin(Kind::kRead, [=, this](Call& self) {
+    if (const auto* keys = dynamic_cast<const HasFileKeys*>(&files_))
+      self.key_read = keys->KeyOf(name);
+    return ChangeNothing();
+  });
+  Await(*call);
+  return call->key_read;
 }
 
 void FileBridge::WriteSmall(const std::string& name, Bytes bytes, bool append) {

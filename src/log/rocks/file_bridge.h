@@ -5,6 +5,7 @@
 #include <map>
 #include <mutex>
 
+#include "core/cipher/key_id.h"
 #include "core/runtime/scope.h"
 #include "core/runtime/signal.h"
 #include "core/runtime/thread_credit.h"
@@ -43,6 +44,8 @@ class FileBridge : public std::enable_shared_from_this<FileBridge> {
   Bytes Read(const FileRange& range, Priority priority);
   // Reads small ranges for clients, all at once. Leaves out those that fail, and never throws.
   FileBlocks ReadTogether(std::vector<FileRange> ranges);
+  // As HasFileKeys::KeyOf.
+  KeyId KeyOf(const std::string& name);
   void WriteSmall(const std::string& name, Bytes bytes, bool append);
   void Rename(const std::string& from, const std::string& to);
   // Tables are stored in parts of this size.

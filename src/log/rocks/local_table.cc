@@ -7,10 +7,10 @@ using Worth = LocalCache::Worth;
 
 // Null if the bytes cannot be had just now.
 LocalCache::Held FindOrAdd(LocalCache& cache, const std::string& name, uint64_t size, Worth worth,
-                           const LocalCache::Source& source) {
-  if (LocalCache::Held found = cache.Find(name, size, worth)) return found;
+                           KeyId key, const LocalCache::Source& source) {
+  if (LocalCache::Held found = cache.Find(name, size, worth, key)) return found;
   try {
-    return cache.Add(name, size, worth, source);
+    return cache.Add(name, size, worth, source, key);
   } catch (const Error&) {
     return nullptr;
   }
@@ -73,6 +73,7 @@ std::optional<TableEnd> LocalTable::End(FileBridge& bridge, Priority priority) {
   if (end_) return end_;
   lock.unlock();
   try {
+    key_ = bridge.KeyOf(name_);
     const size_t size = std::min(size_, kTableEndBytes);
     TableEnd end = ParseTableEnd(bridge.Read({name_, size_ - size, size}, priority), size_);
     lock.lock();
@@ -92,7 +93,7 @@ void LocalTable::FindTail(FileBridge& bridge, Priority priority) {
   const std::optional<TableEnd> end = End(bridge, priority);
   if (!end) return;
   Range tail{end->tail_offset, size_ - end->tail_offset};
-  tail.item = cache_->Find(CacheName(*end, tail), tail.size, Worth::kHigh);
+  tail.item = cache_->Find(CacheName(*end, tail), tail.size, Worth::kHigh, key_);
   Keep(std::move(tail), Purpose::kTail);
 }
 
@@ -100,7 +101,7 @@ void LocalTable::FetchTail(FileBridge& bridge, Priority priority) {
   const std::optional<TableEnd> end = End(bridge, priority);
   if (!end) return;
   Range tail{end->tail_offset, size_ - end->tail_offset};
-  tail.item = FindOrAdd(*cache_, CacheName(*end, tail), tail.size, Worth::kHigh,
+  tail.item = FindOrAdd(*cache_, CacheName(*end, tail), tail.size, Worth::kHigh, key_,
                         [&](uint64_t at, size_t size) {
                           return bridge.Read({name_, tail.offset + at, size}, priority);
                         });
@@ -112,11 +113,12 @@ void LocalTable::FetchStandIn(FileBridge& bridge, uint64_t offset, size_t size) 
   if (!end) return;
   Range range{offset, size};
   Bytes whole;  // A lost range decodes most cheaply in one piece.
-  range.item =
-      FindOrAdd(*cache_, CacheName(*end, range), size, Worth::kLow, [&](uint64_t at, size_t some) {
-        if (whole.empty()) whole = bridge.Read({name_, offset, size}, Priority::kRead);
-        return whole.substr(at, some);
-      });
+  range.item = FindOrAdd(*cache_, CacheName(*end, range), size, Worth::kLow, key_,
+                         [&](uint64_t at, size_t some) {
+                           if (whole.empty())
+                             whole = bridge.Read({name_, offset, size}, Priority::kRead);
+                           return whole.substr(at, some);
+                         });
   Keep(std::move(range), Purpose::kStandIn);
 }
 
@@ -125,7 +127,7 @@ void LocalTable::FetchHot(FileBridge& bridge, uint64_t offset, size_t size) {
   if (!end) return;
   Range range{offset, size};
   // A stand-in may have the same bounds, but is dropped at another time.
-  range.item = FindOrAdd(*cache_, CacheName(*end, range) + "-hot", size, Worth::kLow,
+  range.item = FindOrAdd(*cache_, CacheName(*end, range) + "-hot", size, Worth::kLow, key_,
                          [&](uint64_t at, size_t some) {
                            return bridge.Read({name_, offset + at, some}, Priority::kCompaction);
                          });

@@ -62,6 +62,7 @@ class LocalTable {
 
   mutable std::mutex mutex_;  // Never held across a read.
   std::optional<TableEnd> end_;
+  std::atomic<KeyId> key_{};  // Known once the end is.
   std::atomic<bool> given_up_ = false;
   Range tail_;
   std::map<uint64_t, Range> stand_ins_;

@@ -132,7 +132,8 @@ MergePlan::Cleaning MergePlan::cleaning() const {
 
 std::optional<Merge> MergePlan::Next(const Tree& tree) {
   HARBOR_CHECK(tree.size() == kLevels);
-  if (tree[0].empty() || IsLevel1InTheWay(tree)) drain_level0_ = false;
+  if (tree[0].empty()) drain_level0_ = false;
+  if (IsLevel1InTheWay(tree)) omissions_ += std::exchange(drain_level0_, false);
   if (wanted_ != Cleaning::kNone) StartCleaning(tree);
   if (wanted_ == Cleaning::kNone) {
     // Sweeps come first, or a busy level 0 could keep the runs that they need.
@@ -150,6 +151,7 @@ void MergePlan::Finished(const Merge& merge) {
 void MergePlan::FoundNoRoom(const Merge& merge) {
   const uint64_t half = std::min(room_, merge.input_bytes) / 2;
   const bool tries_again = !IsCramped();
+  omissions_ += !tries_again;
   room_ = std::clamp(half, shape_.table_bytes, kTablesOnFullDisks * merge.table_bytes);
   if (merge.from_level == 0) drain_level0_ = tries_again && (drain_level0_ || draining_level0_);
   Sweep* sweep = End(merge);
@@ -207,6 +209,8 @@ void MergePlan::StartCleaning(const Tree& tree) {
   std::erase_if(sweeps_, [](const Sweep& sweep) { return !sweep.merging; });
   const int top = level0_merges_to_.value_or(0) + 1;
   if (!sweeps_.empty() || drain_level0_ || draining_level0_ || top > kLastLevel) return;
+  // That merge may have taken along the deletes which the sweep is for.
+  if (wanted_ == Cleaning::kEverySlice && level0_merges_to_) return;
   StartSweep(tree, top, kLastLevel, std::exchange(wanted_, Cleaning::kNone));
 }
 

@@ -45,6 +45,8 @@ class MergePlan {
   void CleanRange(KeyRange range);
   // The sweep of that kind that is wanted or under way.
   Cleaning cleaning() const;
+  // Counts the times that it has gone on without some tables, for lack of room.
+  uint64_t omissions() const { return omissions_; }
   // Whether so much is dead that it should be asked for.
   static bool IsWasteful(const Tree& tree, uint64_t least_dead_bytes);
 
@@ -99,6 +101,7 @@ class MergePlan {
   KeyRange range_to_clean_;
   bool drain_level0_ = false;
   bool draining_level0_ = false;
+  uint64_t omissions_ = 0;
   size_t most_runs_ = kLevels;
   uint64_t room_ = UINT64_MAX;  // The input that a merge should keep to.
 };

@@ -228,6 +228,23 @@ TEST_F(CrowdedTree, MergesGrowAgainOnceFlushesGoOn) {
   EXPECT_EQ(plan.Next(tree_).value().tables.size(), 20);
 }
 
+TEST_F(CrowdedTree, CleaningTakesTheRunThatLevel0TookAlongMeanwhile) {
+  MergePlan plan(shape_, 1);
+  AddRuns(kLastLevel - 6, kLastLevel, 50);
+  const Merge slice = plan.Next(tree_).value();
+  AddRuns(kLastLevel - 7, kLastLevel - 7, 1);
+  plan.Clean(MergePlan::Cleaning::kEverySlice);
+  EXPECT_FALSE(plan.Next(tree_));
+  FillLevel0();
+  const Merge of_level0 = plan.Next(tree_).value();
+  ASSERT_EQ(of_level0.to_level, kLastLevel - 7);
+  plan.Finished(slice);
+  EXPECT_FALSE(plan.Next(tree_));
+  tree_[0].clear();
+  plan.Finished(of_level0);
+  EXPECT_EQ(plan.Next(tree_).value().from_level, kLastLevel - 7);
+}
+
 // The runs that it passes over are due for sweeps of their own, which are smaller.
 TEST_F(CrowdedTree, CleaningGetsThroughEveryRunThoughNoMergeFits) {
   MergePlan plan(shape_, 1);

@@ -9,6 +9,7 @@
 #include "log/rocks/empty_spans.h"
 #include "log/rocks/table_keeper.h"
 #include "log/rocks/tuning.h"
+#include "log/state/erasure.h"
 #include "storage/stream/table_extent.h"
 
 namespace harbor {
@@ -53,6 +54,7 @@ constexpr Duration kPatchFlushInterval = 500ms;
 constexpr Duration kStuckFlush = 1s;
 // A read recurses through the frozen buffers, and a takeover replays them.
 constexpr size_t kMostFrozen = 16;
+constexpr Duration kSnapshotLookInterval = 50ms;
 
 class RocksWarmBuffer final : public WarmBuffer {
  public:
@@ -95,7 +97,7 @@ class RocksWarmBuffer final : public WarmBuffer {
 
 // Writes go to a buffer in memory. A full buffer is frozen, and then stored as one table. Reads see
 // the active buffer over the frozen ones over the tables.
-class RocksEngine final : public Engine {
+class RocksEngine final : public Engine, public HasPurge {
  public:
   RocksEngine(std::shared_ptr<RocksNode> node, FileStore& files)
       : node_(std::move(node)),
@@ -215,6 +217,15 @@ class RocksEngine final : public Engine {
 
   Task<> Reclaim() override {
     if (writable_) co_await BlockingOnTables([database = database_] { database->Reclaim(); });
+  }
+
+  Task<bool> Purge() override {
+    if (!writable_) Fail(Fault::kUnavailable, "the log's files cannot be written");
+    for (const Position position = flushed().position; database_->HasSnapshotBefore(position);) {
+      co_await Sleep(kSnapshotLookInterval);
+      bridge_->Check();
+    }
+    co_return co_await BlockingOnTables([database = database_] { return database->Purge(); });
   }
 
   std::shared_ptr<const Snapshot> TakeSnapshot() override {

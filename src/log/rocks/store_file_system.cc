@@ -41,11 +41,11 @@ class ManifestWriter final : public rocksdb::FSWritableFileOwnerWrapper {
 };
 
 // What is not overridden goes to a file system in memory, never to the local disk.
-class StoreFileSystem final : public rocksdb::FileSystemWrapper {
+class StoreFileSystem final : public EngineFileSystem {
  public:
   StoreFileSystem(std::unique_ptr<rocksdb::Env> memory, std::shared_ptr<FileBridge> bridge,
                   StoredFiles stored)
-      : FileSystemWrapper(memory->GetFileSystem()),
+      : EngineFileSystem(memory->GetFileSystem()),
         memory_(std::move(memory)),
         bridge_(std::move(bridge)),
         writable_(stored.writable),
@@ -159,6 +159,16 @@ class StoreFileSystem final : public rocksdb::FileSystemWrapper {
     });
   }
 
+  void StoreManifestAfresh() override {
+    const std::lock_guard lock(manifest_mutex_);
+    bridge_->Check();
+    if (published_.name().empty()) return;  // Every merge publishes, so there is no table.
+    StoredManifest next = published_;
+    Bytes bytes = next.StartAfresh(ReadInMemory(kRocksFolder + "/" + published_.name()));
+    bridge_->WriteSmall(kStoredManifest, std::move(bytes), /*append=*/false);
+    published_ = next;
+  }
+
  private:
   IOStatus Health() const {
     return StatusOf([this] { bridge_->Check(); });
@@ -243,8 +253,8 @@ Task<StoredFiles> ListStoredFiles(FileStore& files, std::shared_ptr<LocalCache> 
   co_return stored;
 }
 
-std::shared_ptr<rocksdb::FileSystem> NewStoreFileSystem(std::shared_ptr<FileBridge> bridge,
-                                                        StoredFiles stored) {
+std::shared_ptr<EngineFileSystem> NewStoreFileSystem(std::shared_ptr<FileBridge> bridge,
+                                                     StoredFiles stored) {
   std::unique_ptr<rocksdb::Env> memory(rocksdb::NewMemEnv(rocksdb::Env::Default()));
   return std::make_shared<StoreFileSystem>(std::move(memory), std::move(bridge), std::move(stored));
 }

@@ -20,10 +20,18 @@ inline const std::string kRocksFolder = "/harbor";
 // Where a flush writes each of its tables, from 0, before RocksDB adopts them.
 std::string IncomingTable(size_t number);
 
+class EngineFileSystem : public rocksdb::FileSystemWrapper {
+ public:
+  using FileSystemWrapper::FileSystemWrapper;
+
+  // Replaces the stored manifest by one that names no key of a removed table. Blocks, and throws.
+  virtual void StoreManifestAfresh() = 0;
+};
+
 // Keeps RocksDB's tables in the FileStore, and a copy of its current manifest there as one small
 // file. Its other files (CURRENT, OPTIONS, LOCK, empty logs) exist only in memory. Opening RocksDB
 // waits for no change, and makes none at all unless `stored.writable`.
-std::shared_ptr<rocksdb::FileSystem> NewStoreFileSystem(std::shared_ptr<FileBridge> bridge,
-                                                        StoredFiles stored);
+std::shared_ptr<EngineFileSystem> NewStoreFileSystem(std::shared_ptr<FileBridge> bridge,
+                                                     StoredFiles stored);
 
 }  // namespace harbor

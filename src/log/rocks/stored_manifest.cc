@@ -8,6 +8,7 @@
 
 #include "core/base/checksum.h"
 #include "core/base/error.h"
+#include "log/rocks/manifest_edits.h"
 
 namespace harbor {
 namespace {
@@ -92,6 +93,13 @@ StoredManifest::Write StoredManifest::Follow(const std::string& name, BytesView 
   seen_bytes_ = manifest.size();
   stored_bytes_ += write.bytes.size();
   return write;
+}
+
+Bytes StoredManifest::StartAfresh(BytesView manifest) {
+  // RocksDB may be in the middle of writing the rest.
+  Bytes copy = InPieces(WithoutRemovedTables(RecordsFrom(manifest.substr(0, seen_bytes_), 0)), 0);
+  stored_bytes_ = copy.size();
+  return copy;
 }
 
 }  // namespace harbor

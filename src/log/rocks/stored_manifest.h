@@ -21,6 +21,12 @@ class StoredManifest {
   // Takes the write as done. It must see each manifest, from some first one on.
   Write Follow(const std::string& name, BytesView manifest);
 
+  // The manifest that it saw last. Empty until then.
+  const std::string& name() const { return name_; }
+  // Yields a new copy of what it has seen of that one, which mentions only the tables that are
+  // left. Takes it as stored.
+  Bytes StartAfresh(BytesView manifest);
+
  private:
   std::string name_;
   size_t seen_bytes_ = 0;  // Of that manifest.

@@ -32,8 +32,7 @@ Task<Empty> Rewrite(OpenLog& log) {
   if (!log.whole()) Fail(Fault::kRefused, "log {} is being seeded", Raw(log.id()));
   co_await MoveToNewExtents(log);
   co_await log.landed.CatchUp();
-  co_await log.applier.Flush();
-  co_await log.applier.Reclaim();
+  co_await log.applier.Purge();
   co_return {};
 }
 

@@ -67,11 +67,13 @@ struct Stored {
   std::shared_ptr<const OffsetCipher> cipher;
 };
 
-Stored StoredAs(const Keyring* keys, const std::string& name) {
-  const std::optional<CipherKey> key = keys != nullptr ? keys->Newest() : std::nullopt;
-  if (!key) return {name};
-  return {fmt::format("{}.{}", name, KeyName(key->id())),
-          std::make_shared<OffsetCipher>(*key, "cache", name)};
+// Empty if that key is not at hand.
+std::optional<Stored> StoredAs(const Keyring* keys, const std::string& name, KeyId id) {
+  std::optional<CipherKey> key;
+  if (keys != nullptr) key = id == KeyId{} ? keys->Newest() : keys->Find(id);
+  if (!key) return id == KeyId{} ? std::optional(Stored{name}) : std::nullopt;
+  return Stored{fmt::format("{}.{}", name, KeyName(key->id())),
+                std::make_shared<OffsetCipher>(*key, "cache", name)};
 }
 
 template <class Work>
@@ -89,13 +91,14 @@ bool Succeeds(Work work) {
 LocalCache::Item::Item(std::string name, uint64_t stored_bytes)
     : name_(std::move(name)), seed_(Crc32c(name_)), stored_bytes_(stored_bytes) {}
 
-LocalCache::Held LocalCache::Find(const std::string& name, uint64_t size, Worth worth) {
-  Stored stored = StoredAs(keys_.get(), name);
+LocalCache::Held LocalCache::Find(const std::string& name, uint64_t size, Worth worth, KeyId key) {
+  std::optional<Stored> stored = StoredAs(keys_.get(), name, key);
+  if (!stored) return nullptr;
   std::unique_lock lock(mutex_);
-  const auto found = items_.find(stored.name);
+  const auto found = items_.find(stored->name);
   if (found == items_.end() || !found->second->whole_) return nullptr;
   Held item = found->second;
-  if (stored.cipher && !item->cipher_) item->cipher_ = std::move(stored.cipher);
+  if (stored->cipher && !item->cipher_) item->cipher_ = std::move(stored->cipher);
   item->worth_ = worth;
   item->unheld_since_.reset();
   lock.unlock();
@@ -105,17 +108,18 @@ LocalCache::Held LocalCache::Find(const std::string& name, uint64_t size, Worth 
 }
 
 LocalCache::Held LocalCache::Add(const std::string& name, uint64_t size, Worth worth,
-                                 const Source& source) {
-  Stored stored = StoredAs(keys_.get(), name);
-  auto item = std::make_shared<Item>(stored.name, PagesFor(size) * kPageBytes);
-  item->cipher_ = std::move(stored.cipher);
+                                 const Source& source, KeyId key) {
+  std::optional<Stored> stored = StoredAs(keys_.get(), name, key);
+  if (!stored) return nullptr;
+  auto item = std::make_shared<Item>(stored->name, PagesFor(size) * kPageBytes);
+  item->cipher_ = std::move(stored->cipher);
   item->worth_ = worth;
   std::unique_lock lock(mutex_);
-  if (items_.contains(stored.name) || item->stored_bytes_ > limit_) return nullptr;
+  if (items_.contains(stored->name) || item->stored_bytes_ > limit_) return nullptr;
   const std::vector<Held> displaced = MakeRoom(item->stored_bytes_, worth);
   const bool fits = bytes_ + item->stored_bytes_ <= limit_;
   if (fits) {
-    items_[stored.name] = item;
+    items_[stored->name] = item;
     bytes_ += item->stored_bytes_;
   }
   lock.unlock();

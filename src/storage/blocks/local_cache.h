@@ -7,6 +7,7 @@
 #include <mutex>
 #include <optional>
 
+#include "core/cipher/key_id.h"
 #include "core/runtime/disk.h"
 
 namespace harbor {
@@ -52,15 +53,18 @@ class LocalCache {
   // Yields exactly these bytes of a new item, or throws.
   using Source = std::function<Bytes(uint64_t offset, size_t size)>;
 
-  // It has no room, and knows no file, until the first Tidy. It encrypts with the newest of `keys`,
-  // and finds no file that has another.
+  // It has no room, and knows no file, until the first Tidy.
   explicit LocalCache(std::shared_ptr<Disk> disk, std::shared_ptr<const Keyring> keys = nullptr)
       : disk_(std::move(disk)), keys_(std::move(keys)) {}
 
   // A name must always stand for the same bytes, in every cluster. Null if there is none.
-  Held Find(const std::string& name, uint64_t size, Worth worth);
-  // Null if there is no room, the disk fails, or the name is taken. Throws what `source` does.
-  Held Add(const std::string& name, uint64_t size, Worth worth, const Source& source);
+  // `key` encrypts those bytes in their stripes. It does so here too, so that destroying it erases
+  // both. Bytes that have none get the ring's newest.
+  Held Find(const std::string& name, uint64_t size, Worth worth, KeyId key = {});
+  // Null if there is no room, the disk fails, the name is taken, or the ring lacks the key. Throws
+  // what `source` does.
+  Held Add(const std::string& name, uint64_t size, Worth worth, const Source& source,
+           KeyId key = {});
   void Drop(const Held& item);
 
   // False if the item is dropped, or if the read would have to wait for the disk and may not. In

@@ -2,6 +2,7 @@
 
 #include "cli/operate/data_key.h"
 #include "log/format/landed_ends.h"
+#include "node/host/log_host.h"
 #include "testkit/simulator/command.h"
 #include "testkit/simulator/console.h"
 #include "testkit/simulator/lost_etcd_fixture.h"
@@ -213,6 +214,28 @@ TEST_F(Encryption, HistoryKeepsAKeyInUse) {
   EXPECT_EQ(WhyNeeded(first), "");
   site_->keys().ring.Retire(first);
   RestartAll();
+  scenario_->Finish();
+}
+
+// They name keys, and the directory that holds them is stored again with each new data key.
+TEST_F(Encryption, TheManifestsOfHistoryKeepTheKeyOfTheirTables) {
+  Start(PlanWith(true));
+  Rewrite();  // So that history begins with some files.
+  site_->ChangeSettings([](Settings& settings) { settings.history = {24h / 1ms, 0}; });
+  const KeyId first = site_->keys().ring.newest();
+  Rotate();
+  Rewrite();
+  auto& host = dynamic_cast<LogHost&>(scenario_->Owner(*site_).core->logs());
+  std::set<KeyId> keys;
+  for (const PastStretch& stretch : host.Get(kLog).open_log.state().past.stretches) {
+    for (const auto& [name, file] : stretch.differences) {
+      if (!file || file->small.empty()) continue;
+      keys.insert(file->key ? file->key->id : KeyId{});
+      EXPECT_EQ(file->small.find(".table"), Bytes::npos);
+    }
+  }
+  ASSERT_FALSE(keys.empty());
+  EXPECT_EQ(*keys.begin(), first);
   scenario_->Finish();
 }
 
