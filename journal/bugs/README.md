@@ -235,6 +235,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [`keys rewrite` kept deleted rows for an older snapshot](rewrite-keeps-rows-for-an-older-snapshot.md)
 - [The cache stored an old table under the newest key](cache-stores-old-tables-under-the-new-key.md)
 - [A log's manifest kept the names of erased keys](manifest-keeps-erased-keys.md)
+- [With etcd lost, `recover` failed though the key had been unretired](recover-misses-an-unretired-key.md)
 - [A ring that lacked a key was changed, and then deployed over the latest](stale-ring-is-changed-and-deployed.md)
 - [`recover` with an old ring stopped logs that were serving](recover-fences-logs-before-it-finds-a-key-missing.md)
 - [A recovered standby served on after its stream turned out to have had more](recovered-standby-ignores-its-streams-witness.md)

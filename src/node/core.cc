@@ -81,6 +81,8 @@ class RunningCore final : public Core {
     server_.Handle<GetRosterDigest>([this](auto) { return Ready(DigestOf(roster_.Latest())); });
     server_.Handle<GetIdentity>([this](GetIdentity) { return Ready(membership_->Describe()); });
     server_.Handle<RaiseGeneration>([this](auto request) { return membership_->Raise(request); });
+    // `recover` has the nodes that wait for it read their rings, which may have regained a key.
+    ServeKeyReloads(server_, cluster_.stripe_keys());
     // Once it has registered, others may ping it before it has heard back.
     server_.Handle<Ping>([this](Ping ping) {
       return detector_.Answer(std::move(ping), health_ && health_->saturated());
@@ -117,7 +119,6 @@ class RunningCore final : public Core {
     network_.HandleForwarding(server_);
     ServeLogRequests(server_, cluster_, *host_);
     ServeRewriting(server_, *host_);
-    ServeKeyReloads(server_, cluster_.stripe_keys());
     primary_search_.emplace(cluster_, server_, [this] { return Source(); });
     fencing_.emplace(cluster_, server_, logs(), surroundings_.promote);
     users_.emplace(cluster_, server_);

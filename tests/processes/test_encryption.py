@@ -207,6 +207,36 @@ def test_recover_with_an_old_ring_fences_no_log(init_site, tmp_path):
     plant(site.client(), 100)
 
 
+def test_old_disks_are_recovered_once_their_key_is_unretired(init_site, tmp_path):
+    site = init_site("one", *SMALL_SITE, "--encrypt").start_all()
+    values = plant(site.client(), 100)
+    site.run("checkpoint")
+    folders = [node["data_dir"] for node in site.processes("node")]
+    for node in site.processes("node"):
+        site.kill(node["name"])
+    for folder in folders:
+        shutil.copytree(folder, f"{folder}-snapshot")
+    for node in site.processes("node"):
+        site.start(node)
+    site.wait_serving()
+    site.wait_all_up()
+    site.run("keys", "rotate")
+    rewrite_until_one_key(site.run)
+    site.run("keys", "retire", 1, "--to", tmp_path / "old.key")
+
+    for process in site.processes():
+        site.kill(process["name"])
+        shutil.rmtree(process["data_dir"])
+    for folder in folders:
+        shutil.move(f"{folder}-snapshot", folder)
+    for process in site.processes():
+        site.start(process)
+    wait_until(lambda: "has been retired" in site.run("recover", expect=1).stderr, "a refusal")
+    site.run("keys", "unretire", "--from", tmp_path / "old.key")
+    site.run("recover")
+    assert site.client().pipeline([("GET", key) for key in values]) == list(values.values())
+
+
 def test_the_cache_keeps_a_table_under_that_tables_key(init_site):
     site = init_site("one", *SMALL_SITE, "--encrypt").start_all()
     values = plant(site.client())

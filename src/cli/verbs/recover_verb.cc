@@ -14,7 +14,7 @@ namespace {
 constexpr Duration kServePatience = 2min;
 
 // Recovery fences the logs that still serve before it reads a directory, and so finds a key
-// missing.
+// missing. Asking also has each node read its ring again, as it must after `keys unretire`.
 Task<> RequireKeysOfNodes(Site& site, const std::vector<Member>& nodes) {
   for (auto& held : co_await site.CallEach(nodes, ReloadKeys{}, ClusterId{})) {
     if (held.ok()) site.keys().ring().Require(held->in_use);
