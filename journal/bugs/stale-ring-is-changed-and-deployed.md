@@ -9,6 +9,6 @@
 
 **Fix** These verbs refuse a ring that lacks any key that an answering node has. So `keys rewrap` now needs the cluster.
 
-**Left** Harbor does not deploy, so a ring can still fall behind between the command and the copying. `keys status` shows that, and `harbor status` does not. `keys unretire` compares nothing, since it must work before `recover`.
+**Left** Harbor does not deploy, so a ring can still fall behind between the command and the copying. `harbor status` warns if a node's ring lacks the key in use, cannot be opened, or differs from another node's. It needs no key for that, so only `keys status` compares them with the operator's ring. A node's own status page does not ask, since each look makes every node read its ring. `keys unretire` compares nothing, since it must work before `recover`.
 
-**Test** `test_a_ring_that_lacks_a_key_of_the_nodes_is_not_changed`.
+**Test** `test_a_ring_that_lacks_a_key_of_the_nodes_is_not_changed` and `test_status_warns_of_a_stale_ring`.

@@ -237,6 +237,36 @@ def test_old_disks_are_recovered_once_their_key_is_unretired(init_site, tmp_path
     assert site.client().pipeline([("GET", key) for key in values]) == list(values.values())
 
 
+def test_status_warns_of_a_stale_ring(init_site, tmp_path):
+    site = init_site("one", *SMALL_SITE, "--encrypt").start_all()
+    site.wait_all_up()
+
+    def warnings():
+        return " ".join(row["problem"] for row in site.status()["advice"] if row["topic"] == "keys")
+
+    ring = tmp_path / "one-keys" / "ring"
+    old_ring = ring.read_text()
+    site.run("keys", "rotate")
+    rewrite_until_one_key(site.run)
+    new_ring = ring.read_text()
+    assert warnings() == ""
+    ring.write_text(old_ring)
+    assert "the ring lacks key 2-" in warnings()
+    ring.unlink()
+    assert "a key is missing" in warnings()
+    ring.write_text(new_ring)
+
+    shutil.copytree(tmp_path / "one-keys", tmp_path / "own-keys")
+    (tmp_path / "own.toml").write_text(site.config.read_text().replace("one-keys", "own-keys"))
+    apart = site.processes("node")[0]
+    site.kill(apart["name"])
+    site.start(apart, tmp_path / "own.toml")
+    site.wait_all_up()
+    assert warnings() == ""
+    site.run("keys", "rotate", expect=1)
+    assert warnings() == f"These have another key ring than other nodes: {apart['name']}."
+
+
 def test_the_cache_keeps_a_table_under_that_tables_key(init_site):
     site = init_site("one", *SMALL_SITE, "--encrypt").start_all()
     values = plant(site.client())

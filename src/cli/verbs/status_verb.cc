@@ -5,12 +5,15 @@
 #include "cli/verbs/admin.h"
 #include "cli/verbs/verb.h"
 #include "front/status/json.h"
+#include "front/status/key_advice.h"
 #include "front/status/screen.h"
 
 namespace harbor {
 namespace {
 
 constexpr Duration kWatchPeriod = 1s;
+// A node whose ring does not fit its master key asks the key service each time.
+constexpr Duration kRingsPeriod = 10s;
 constexpr std::string_view kClearScreen = "\x1b[H\x1b[J";
 
 class Status : public Verb {
@@ -31,14 +34,20 @@ class Status : public Verb {
   }
 
  private:
-  static Task<Report> Ask(Admin& admin) {
+  Task<Report> Ask(Admin& admin) {
     std::vector<Address> addresses;
     for (const NodeConfig& node : admin.config().nodes) {
       addresses.push_back(node.address());
     }
     Survey survey = co_await SurveyFromOutside(admin.network(), admin.meta(), addresses);
     survey.listed = admin.config().core.listed_nodes;
-    co_return BuildReport(survey);
+    if (Now() >= rings_due_) {
+      rings_ = co_await AskForRings(admin.network(), survey);
+      rings_due_ = Now() + kRingsPeriod;
+    }
+    Report report = BuildReport(survey);
+    AdviseOnRings(rings_, report);
+    co_return report;
   }
 
   std::string Render(const Report& report) const {
@@ -47,7 +56,7 @@ class Status : public Verb {
   }
 
   // Goes on through an outage, since that is when it is being watched.
-  Task<> Watch(Admin& admin) const {
+  Task<> Watch(Admin& admin) {
     while (true) {
       const Instant next = Now() + kWatchPeriod;
       Result<Report> report = co_await Try(Ask(admin));
@@ -64,6 +73,8 @@ class Status : public Verb {
   bool json_ = false;
   bool watch_ = false;
   bool check_ = false;
+  NodeRings rings_;
+  Instant rings_due_;
 };
 
 const RegisterVerb<Status> kStatus(
