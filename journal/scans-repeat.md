@@ -20,7 +20,7 @@ A node's scan covers every log for which a slot map of the last hour may have na
 | What measures the hour? | Dates can be wrong. Ages in the record start again with each reader's process, so a restarted node would repeat logs that left it months ago. After an upgrade that would be every log. | etcd's revisions. Each node notes on its monotonic clock which revision is an hour old, and writes that into each record. A new process takes the latest that it sees. Every error lengthens the hour. |
 | Why an hour? | For ever misses nothing, but each rolling restart would add about two copies of each key for good. | An older map can miss keys, as in Redis. |
 | Is the node's view enough? | Another node's map can name this node before it has heard. With one log to a node, the former owner is then in no map. | `SCAN 0` reads the owners from etcd. Calls share a read, and all nodes together read at most 100,000 records a second. |
-| And while etcd is down? | At first `SCAN` failed, where 0.4.1 answered. To return every log is right, but multiplies a scan by the number of nodes. | Every map comes from some node's view, and views only go forward. So the node asks all others for which logs they may have named it. Only if one is silent, or [knows other members](bugs/scan-overlooks-a-new-node.md), does it return every log. |
+| And while etcd is down? | At first `SCAN` failed, where 0.4.1 answered. To return every log is right, but multiplies a scan by the number of nodes. | Every map comes from some node's view, and views only go forward. So the node asks all others for which logs they may have named it. Only if one is silent, or [knows other members](bugs/scan-overlooks-a-new-node.md), does it return every log. A move that was proposed, and whose outcome is unknown, counts as made. |
 | What if former owners are unknown? | An error would stop scans for an hour after `recover`. | Every node returns that log. Before finalizing, the record cannot be stored, and the scan is refused. |
 
 ## What the study had not seen

@@ -32,7 +32,6 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [`recover` waits for a node that was off while the others restarted (open)](roll-call-is-not-renewed-below-full-width.md)
 - [A drill entered a backup by ways that no agent had noted (partly open)](drill-enters-a-backup-unnoted.md)
 - [`recover` can forget a time alone (open)](recover-forgets-a-time-alone.md)
-- [`SCAN` without etcd overlooked a node that had just joined (partly open)](scan-overlooks-a-new-node.md)
 - [An heir that was put back promoted itself without confirmed writes (partly open)](heir-that-was-put-back-promotes-itself.md)
 
 ## Stated limits
@@ -797,6 +796,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [A standby passed on a dead primary's slot map](standby-passes-on-a-dead-primarys-map.md)
 - [A standby's earlier change brought a removed user back](earlier-change-undoes-a-removal.md)
 - [`SCAN` missed the keys of a node whose address another had taken](scan-misses-a-node-whose-address-was-taken.md)
+- [`SCAN` without etcd overlooked a node that had just joined](scan-overlooks-a-new-node.md)
 - [A deleted round went unnoticed in a bucket that keeps versions](deleted-round-passes-in-a-bucket-with-versions.md)
 - [A primary that was put back forgot its pact](primary-that-was-put-back-forgets-its-pact.md)
 - [A standby that was told of its loss was promoted with no warning](standby-that-was-told-of-a-loss-is-promoted.md)

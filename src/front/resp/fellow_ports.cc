@@ -1,6 +1,7 @@
 #include "front/resp/fellow_ports.h"
 
 #include "cluster/members/placement/former_owners.h"
+#include "cluster/members/placement/proposed_owners.h"
 #include "core/base/checksum.h"
 #include "front/resp/session/node.h"
 
@@ -60,12 +61,14 @@ uint64_t DigestOfMembers(const View& view) {
   return digest;
 }
 
-Task<std::vector<LogId>> ListShownIn(const View& view, ListShown asked) {
+Task<std::vector<LogId>> ListShownIn(Cluster& cluster, ListShown asked) {
+  const View& view = cluster.view();
   std::vector<LogId> logs = LogsWithKeys(view);
   // A node that has just joined may have given out a map that no other has.
   if (asked.members != DigestOfMembers(view)) co_return logs;
   std::erase_if(logs, [&](LogId log) {
-    return WasShownFor(view, log, asked.node, asked.hour_old) == Truth::kNo;
+    return WasShownFor(view, log, asked.node, asked.hour_old) == Truth::kNo &&
+           !IsProposedOwner(cluster, log, asked.node);
   });
   co_return logs;
 }
@@ -93,7 +96,7 @@ FellowPorts::FellowPorts(Cluster& cluster, RpcServer& server)
     : cluster_(cluster), owner_reads_([this] { return ReadOwners(); }) {
   server.Handle<GetKeyPage>(
       [this](const GetKeyPage& asked) { return PortOf(asked.branch).Answer(asked); });
-  server.Handle<ListShown>([this](ListShown asked) { return ListShownIn(cluster_.view(), asked); });
+  server.Handle<ListShown>([this](ListShown asked) { return ListShownIn(cluster_, asked); });
   server.Handle<ExpectWrites>([this](const ExpectWrites& told) {
     return ExpectAll(PortOf(told.branch).expected_writes, told);
   });
@@ -141,6 +144,7 @@ Task<> FellowPorts::ReadOwners() {
 }
 
 // Every map comes from some node's view. One that is silent may have named this node for any log.
+// One that no member knows of can show only a move that was proposed to this node.
 Task<std::set<LogId>> FellowPorts::AskAllNodes() {
   const ListShown request{cluster_.self(), cluster_.revision_ages().HourOld(),
                           DigestOfMembers(cluster_.view())};
@@ -150,6 +154,9 @@ Task<std::set<LogId>> FellowPorts::AskAllNodes() {
     answers.Add(0, cluster_.Call(id, request, kCall));
   }
   std::set<LogId> shown;
+  for (const LogId log : LogsWithKeys(cluster_.view())) {
+    if (IsProposedOwner(cluster_, log, cluster_.self())) shown.insert(log);
+  }
   while (auto answer = co_await answers.Next()) {
     const bool is_silent = !answer->result.ok();
     const std::vector<LogId> logs = is_silent ? LogsWithKeys(cluster_.view()) : *answer->result;

@@ -8,6 +8,7 @@
 #include "cluster/members/placement/health.h"
 #include "cluster/members/placement/landing_streams.h"
 #include "cluster/members/placement/move_pacing.h"
+#include "cluster/members/placement/proposed_owners.h"
 #include "cluster/members/site/founders.h"
 #include "log/directory/heir_warming.h"
 #include "log/format/past_states.h"
@@ -87,6 +88,14 @@ Task<> MakeLossesKnown(LogContext& context) {
       notices.Spawn(GiveNoticeOfLoss(context.cluster, log));
     }
   });
+}
+
+// Fails unless the node could claim the log, and has noted that it may be named.
+Task<> ProposeHeir(LogContext& context, NodeId node) {
+  const LogId log = context.claim.log();
+  const Epoch next{Raw(context.claim.epoch()) + 1};
+  co_await context.cluster.Call(node, CheckHeir{log, next}, {.timeout = kHeirCheckTime});
+  NoteProposedOwner(context.cluster, log, node, next);
 }
 
 bool IsStuck(const OpenLog& open_log) { return open_log.writer && open_log.writer->stuck(); }
@@ -314,8 +323,11 @@ Task<> LogHost::ClaimAndServe(LogId log, Held& held) {
   if (is_stopping || stopped_ || context.LacksNodes()) co_await RecordEnds(held);
   if (stopped_) co_return;
   if (!held.open || !held.open->open_log.state().settings.TakesWrites()) held.Close();
-  co_await context.claim.HandTo(held.heir);
-  spdlog::info("log {} handed to {}", Raw(log), cluster_.NameOf(held.heir));
+  // The plan replaces an heir that has stopped taking work since it was asked.
+  const NodeId heir = held.heir;
+  if (!IsProposedOwner(cluster_, log, heir)) co_await ProposeHeir(context, heir);
+  co_await context.claim.HandTo(heir);
+  spdlog::info("log {} handed to {}", Raw(log), cluster_.NameOf(heir));
   if (!held.open) co_return;
   // Its last entries are committed, so they need not wait for the heir to ship them.
   co_await FirstOf(held.open->mirror.AwaitShipped(), Pause(kLongestFarewell));
@@ -370,9 +382,7 @@ Task<> LogHost::UntilClaimedAnew(LogContext& context) {
 // Returns once the log has an heir that could claim it. A log that is handed to any other node has
 // a live owner in etcd, so nobody would step in.
 Task<> LogHost::AwaitHeir(Held& held) {
-  const auto can_claim = [this](NodeId node) {
-    return Try(cluster_.Call(node, CheckHeir{}, {.timeout = kHeirCheckTime}));
-  };
+  const auto can_claim = [&held](NodeId node) { return Try(ProposeHeir(*held.context, node)); };
   while (true) {
     while (held.heir == NodeId{}) {
       co_await changed_.Wait();

@@ -20,7 +20,11 @@ struct PrepareToInherit {
 struct CheckHeir {
   static constexpr std::string_view kMethod = "node.check_heir";
   using Reply = Empty;
-  HARBOR_FIELDS();
+
+  // The move that may follow. See proposed_owners.h.
+  Added<LogId> log;
+  Added<Epoch> epoch;
+  HARBOR_FIELDS(log, epoch);
 };
 
 }  // namespace harbor

@@ -2,6 +2,7 @@
 
 #include "cluster/members/placement/landing_streams.h"
 #include "cluster/members/placement/placement.h"
+#include "cluster/members/placement/proposed_owners.h"
 #include "cluster/members/upkeep/detector.h"
 #include "core/runtime/racers.h"
 #include "log/commit/relayed_collect.h"
@@ -69,8 +70,11 @@ Task<Empty> OnPrepareToInherit(Cluster& cluster, LogHost& host, PrepareToInherit
   co_return {};
 }
 
-Task<Empty> OnCheckHeir(Cluster& cluster) {
+Task<Empty> OnCheckHeir(Cluster& cluster, CheckHeir request) {
   co_await cluster.Commit({.get = {SettingsKey()}});
+  if (request.log && request.epoch) {
+    NoteProposedOwner(cluster, *request.log, cluster.self(), *request.epoch);
+  }
   co_return {};
 }
 
@@ -382,7 +386,7 @@ void ServeLogRequests(RpcServer& server, Cluster& cluster, LogHost& host) {
   server.Handle<PrepareToInherit>([&cluster, &host](PrepareToInherit request) {
     return OnPrepareToInherit(cluster, host, std::move(request));
   });
-  server.Handle<CheckHeir>([&cluster](CheckHeir) { return OnCheckHeir(cluster); });
+  server.Handle<CheckHeir>([&cluster](CheckHeir request) { return OnCheckHeir(cluster, request); });
   HandleAtOwner(server, cluster, host, OnProbe);
   HandleAtOwner(server, cluster, host, ToSink<Batch>);
   server.Handle<SeedRows>([&host](SeedRows request) { return ToSink(host, std::move(request)); });

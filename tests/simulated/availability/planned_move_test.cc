@@ -87,8 +87,7 @@ TEST(PlannedMove, GoesAheadOnceACommitHasBeenGivenUp) {
   scenario.Finish();
 }
 
-// The nodes of a slow machine are shunned a moment apart.
-TEST(PlannedMove, PassesOverAnHeirThatIsShunnedMeanwhile) {
+void ExpectAnotherHeirToBeAskedAfter(void (*change_of_first)(Member&)) {
   Scenario scenario(QuietSite({1, 2}, 7));
   Site& site = scenario.primary();
   scenario.Write(3);
@@ -105,14 +104,22 @@ TEST(PlannedMove, PassesOverAnHeirThatIsShunnedMeanwhile) {
   };
   site.SetDuty(former, Duty::kDraining);
   scenario.Await("an heir", [&] { return !first_heir.empty(); });
-  const auto shun = [](Member& heir) { heir.slow = true; };
-  *scenario.Attempt(UpdateMember(site.admin().meta(), first_heir, shun));
+  *scenario.Attempt(UpdateMember(site.admin().meta(), first_heir, change_of_first));
   const auto owner = [&] { return site.view().OwnerOf(Scenario::kLog).node; };
   scenario.Await("the handoff", [&] { return owner() != former.id(); });
   EXPECT_NE(owner(), NodeIdOf(first_heir));
   EXPECT_EQ(owner(), NodeIdOf(last_checked));
   site.SetDuty(former, Duty::kServing);
   scenario.Finish();
+}
+
+// The nodes of a slow machine are shunned a moment apart.
+TEST(PlannedMove, PassesOverAnHeirThatIsShunnedMeanwhile) {
+  ExpectAnotherHeirToBeAskedAfter([](Member& heir) { heir.slow = true; });
+}
+
+TEST(PlannedMove, AsksTheNodeThatReplacesAnHeirWhichIsDrainedMeanwhile) {
+  ExpectAnotherHeirToBeAskedAfter([](Member& heir) { heir.SetDuty(Duty::kDraining); });
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
 // A scan of every node of a slot map misses no key, however logs move meanwhile.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster/members/placement/former_owners.h"
@@ -95,6 +94,17 @@ class Scans : public testing::Test {
     Settle();
   }
 
+  // Yields whether the node's scan fails, or has all keys of the log.
+  bool FailsOrCovers(Node& node, LogId log) {
+    Bytes cursor = "0";
+    do {
+      cursor = Page(node, cursor);
+    } while (cursor != "0" && std::isdigit(cursor.at(0)));
+    return cursor != "0" || std::ranges::all_of(keys, [&](const Bytes& key) {
+             return scenario.plan().log_map().LogOf(SlotOf(key)) != log || found.contains(key);
+           });
+  }
+
   Scenario scenario;
   Site& site = scenario.primary();
   ClientPorts ports;
@@ -155,14 +165,7 @@ TEST_F(Scans, MissNoLogThatIsHandedToANodeWhichCannotHearOfIt) {
   const View view = site.view();
   const Epoch next{Raw(view.OwnerOf(log).epoch) + 1};
   site.etcd().Apply({.put = {{OwnerKey(log), PackMeta(NextOwner(view, log, heir.id(), next, 0))}}});
-  Bytes cursor = "0";
-  do {
-    cursor = Page(heir, cursor);
-  } while (cursor != "0" && std::isdigit(cursor.at(0)));
-  const auto is_missed = [&](const Bytes& key) {
-    return view.LogOf(SlotOf(key)) == log && !found.contains(key);
-  };
-  EXPECT_TRUE(cursor != "0" || std::ranges::none_of(keys, is_missed));
+  EXPECT_TRUE(FailsOrCovers(heir, log));
 }
 
 TEST_F(Scans, MissNoLogThatOnlyANewNodeShowsHereWhileEtcdIsDown) {
@@ -195,34 +198,79 @@ TEST_F(Scans, MissNoLogThatOnlyANewNodeShowsHereWhileEtcdIsDown) {
   scenario.intercept = nullptr;
 }
 
-TEST_F(Scans, OpenBugALogIsMissedIfNoEarlierMemberHasHeardOfTheNewNode) {
-  Node& heir = scenario.Owner(site);
-  const std::vector<LogId> logs = scenario.logs();
-  const LogId log = *std::ranges::find_if(logs, [&](LogId id) { return site.Owner(id) != &heir; });
-  for (Node& node : site.nodes()) {
-    site.etcd().cut_off.insert(node.name());
+// All members lose etcd just as it stores a move of log 0. Only a node that joins later sees that.
+class ScansAfterAnUnheardMove : public Scans {
+ protected:
+  ScansAfterAnUnheardMove() {
+    site.etcd().on_commit = [this](const MetaStore::Transaction& stored) {
+      if (std::ranges::count(std::views::keys(stored.put), OwnerKey(Scenario::kLog)) == 0) return;
+      for (Node& node : site.nodes()) {
+        site.etcd().cut_off.insert(node.name());
+      }
+    };
   }
-  scenario.intercept = [](const Scenario::Message& message) {
-    return Scenario::Fate{.lost = message.method == "cluster.changes" ||
-                                  message.method == "cluster.news"};
-  };
-  Node& joined = site.AddNode();
-  scenario.Await("the new node", [&] { return joined.core != nullptr; });
-  scenario.RunFor(100ms);
-  const View view = site.view();
-  site.etcd().down = true;
-  {
-    const auto entered = joined.machine.Enter();
-    const Epoch next{Raw(view.OwnerOf(log).epoch) + 1};
-    joined.core->cluster().Learn({OwnerKey(log), PackMeta(NextOwner(view, log, heir.id(), next, 0)),
-                                  view.LastRevision() + 1});
+  ~ScansAfterAnUnheardMove() override {
+    site.etcd().on_commit = nullptr;
+    scenario.intercept = nullptr;
   }
-  Scan(heir);
-  const bool misses_none = std::ranges::all_of(keys, [&](const Bytes& key) {
-    return view.LogOf(SlotOf(key)) != log || found.contains(key);
-  });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(misses_none), "misses_none");
-  scenario.intercept = nullptr;
+
+  void AwaitMove() {
+    scenario.Await("the move", [&] { return !site.etcd().cut_off.empty(); });
+    site.etcd().on_commit = nullptr;
+  }
+
+  // Yields the node that the new one's map names for the log.
+  Node& JoinUnheard() {
+    scenario.intercept = [](const Scenario::Message& message) {
+      return Scenario::Fate{.lost = message.method == "cluster.changes" ||
+                                    message.method == "cluster.news"};
+    };
+    Node& joined = site.AddNode();
+    scenario.Await("the new node", [&] { return joined.core != nullptr; });
+    scenario.RunFor(100ms);
+    site.etcd().down = true;
+    const NodeId named = joined.core->cluster().view().OwnerOf(Scenario::kLog).node;
+    EXPECT_NE(named, former.id());
+    for (Node& node : site.nodes()) {
+      if (&node == &joined) continue;
+      EXPECT_EQ(node.core->cluster().view().Find(joined.id()), nullptr);
+      EXPECT_EQ(node.core->cluster().view().OwnerOf(Scenario::kLog).node, former.id());
+    }
+    return *std::ranges::find(site.nodes(), named, &Node::id);
+  }
+
+  Node& former = scenario.Owner(site);
+};
+
+TEST_F(ScansAfterAnUnheardMove, MissNoLogThatWasHandedOver) {
+  site.SetDuty(former, Duty::kDraining);
+  AwaitMove();
+  EXPECT_TRUE(FailsOrCovers(JoinUnheard(), Scenario::kLog));
+}
+
+// As when the former owner is itself a node that no other knows of.
+TEST_F(ScansAfterAnUnheardMove, MissNoLogOfWhichOnlyTheHeirHasANote) {
+  site.SetDuty(former, Duty::kDraining);
+  AwaitMove();
+  Node& heir = JoinUnheard();
+  former.core->cluster().proposed_owners().clear();
+  EXPECT_TRUE(FailsOrCovers(heir, Scenario::kLog));
+}
+
+// As when the heir has restarted since it was asked.
+TEST_F(ScansAfterAnUnheardMove, MissNoLogOfWhichOnlyTheFormerOwnerHasANote) {
+  site.SetDuty(former, Duty::kDraining);
+  AwaitMove();
+  Node& heir = JoinUnheard();
+  heir.core->cluster().proposed_owners().clear();
+  EXPECT_TRUE(FailsOrCovers(heir, Scenario::kLog));
+}
+
+TEST_F(ScansAfterAnUnheardMove, MissNoLogThatWasSeized) {
+  former.machine.Isolate();
+  AwaitMove();
+  scenario.world().fabric().Heal();
+  EXPECT_TRUE(FailsOrCovers(JoinUnheard(), Scenario::kLog));
 }
 
 TEST_F(Scans, CoverEveryLogWhileEtcdAndAnyNodeAreSilent) {

@@ -4,6 +4,7 @@
 
 #include "cluster/members/placement/former_owners.h"
 #include "cluster/members/placement/news.h"
+#include "cluster/members/placement/proposed_owners.h"
 #include "cluster/members/records/record_check.h"
 #include "cluster/members/site/etcd_memory.h"
 #include "core/runtime/backoff.h"
@@ -49,6 +50,7 @@ Task<Claim> Claim::Win(Cluster& cluster, LogId log) {
     win.expect.emplace_back(PointerKey(log), 0);
     win.put.emplace_back(PointerKey(log), "");
   }
+  NoteProposedOwner(cluster, log, cluster.self(), claim.epoch_);
   const auto outcome = co_await cluster.CommitWithOthers(std::move(win));
   claim.pointer_ = outcome.got.at(0);
   const bool has_owner = outcome.got.at(1).revision != 0;

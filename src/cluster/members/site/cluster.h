@@ -40,6 +40,10 @@ class Cluster {
   };
   Derived& derived() const { return derived_; }
 
+  // The epoch in which a node may become a log's owner. See placement/proposed_owners.h.
+  using ProposedOwners = std::map<std::pair<LogId, NodeId>, Epoch>;
+  ProposedOwners& proposed_owners() { return proposed_owners_; }
+
   void Learn(const MetaStore::Record& record);
   // Starts afresh, as after etcd's contents were rebuilt.
   void Reset(View view);
@@ -107,6 +111,7 @@ class Cluster {
   std::map<NodeId, Incarnation> superseded_;  // The last of each node.
   uint64_t members_version_ = 1;
   mutable Derived derived_;
+  ProposedOwners proposed_owners_;
   MergedCommits merged_{std::bind_front(&Cluster::Commit, this)};
 };
 
