@@ -6,7 +6,7 @@ A confirming user got `UNCONFIRMED` while DR was away, and after every [failover
 
 ## The invariant
 
-A reply that was given alone survives every promotion that a confirmed one survives, but for one with `--unfenced`. `alone_rules.h` has the four rules, and `alone.pml` checks them with ten mistakes that each break it.
+A reply that was given alone survives every promotion that a confirmed one survives, but for one with `--unfenced`. `alone_rules.h` has the rules, and `alone.pml` checks them with mistakes that each break it. The fifth rule came [later](bugs/recover-forgets-a-time-alone.md).
 
 ## Choices
 
@@ -32,5 +32,4 @@ With the time dropped before the standby had the writes, `Alone.AnHeirThatRenews
 ## Not done
 
 - After a promotion with `--unfenced`, the old primary may have removed its witness unheard. So the new one is not alone until that has answered or is removed.
-- `recover` takes the latest settings that it can read. If the only log that had bound the time cannot be read then, the time is forgotten. The model reads all logs.
 - `status` does not say why a primary is not alone yet. Nothing was measured at 400 logs, where the poll is 400 small calls a second from one node.

@@ -31,8 +31,6 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [An old peer stops a primary again for a loss that it accepted (open)](old-peer-stops-a-primary-for-an-accepted-loss.md)
 - [`recover` waits for a node that was off while the others restarted (open)](roll-call-is-not-renewed-below-full-width.md)
 - [A drill entered a backup by ways that no agent had noted (partly open)](drill-enters-a-backup-unnoted.md)
-- [`recover` can forget a time alone (open)](recover-forgets-a-time-alone.md)
-- [An heir that was put back promoted itself without confirmed writes (partly open)](heir-that-was-put-back-promotes-itself.md)
 
 ## Stated limits
 
@@ -422,6 +420,9 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [A fenced primary served again after `accept-loss` had emptied its logs](emptied-log-gets-a-first-lease.md)
 - [A `promote` that was killed in its wait left no site serving](killed-promote-leaves-no-site-serving.md)
 - [`witness remove --force` left the old pact grantable](broken-pact-stays-grantable.md)
+- [An heir that was put back promoted itself without confirmed writes](heir-that-was-put-back-promotes-itself.md)
+- [An heir that was put back forgot that it had ended a pact](heir-forgets-that-it-ended-a-pact.md)
+- [`recover` could forget a time alone](recover-forgets-a-time-alone.md)
 - [A rebuilt primary that was cut off answered for data that it lacked](rebuilt-primary-takes-silence-for-consent.md)
 - [A refused `peer add` of a drill's copy deposed production](refused-peer-add-deposes-production.md)
 - [In a disaster, DR's status advised `peer remove`](status-in-a-disaster-advises-peer-remove.md)

@@ -4,6 +4,7 @@
  * they are alike. Two nodes in charge are one here, since each step commits only under the settings that it read.
  * There is one standby. With THIRD it is not the heir, so it never gets a grant, and may not have heard of the witness.
  * The operator may remove the witness, and add it again. etcd may be recovered from the logs.
+ * With UNREAD, `recover` may be unable to read either log, which comes back later.
  * With PUT_BACK, the whole primary may go back to a snapshot. witness.pml has the leases and the grants: here a pact
  * may be granted from when both logs have bound it until it has ended.
  *
@@ -20,6 +21,9 @@
  *   ANY_PEER        with THIRD, the primary does not wait for the standby to store that there is a witness
  *   STAYS_AWARE     it still takes the standby to know of a witness that was removed and added again
  *   ALONE_IN_DOUBT  with PUT_BACK, a primary answers alone before the witness has cleared it
+ *   PRESUMES_NONE   with UNREAD, `recover` takes the settings that it can read as they are
+ *   KEEPS_AWARE     with UNREAD, it still takes the standby to know of the witness
+ *   AWARE_UNBOUND   with UNREAD, the standby is noted as aware before every log has bound the witness
  *
  * This must fail too, which shows that the model does not pass by doing nothing:
  *   SEE_FENCE       a pact can be granted after a write was answered alone
@@ -30,7 +34,8 @@
 
 mtype = { None, Alone, Ending };
 
-typedef Settings { byte version; bool witness; bool pact; bool aware; mtype stage };
+typedef Settings { byte version; bool witness; bool pact; bool aware; mtype stage;
+                   bool is_over /* Not stored: its pact has ended. */ };
 Settings etcd, bound[2];
 #ifdef PUT_BACK
 Settings kept;
@@ -38,7 +43,7 @@ bool has_snapshot, is_in_doubt;
 #endif
 
 #define Copy(to, from) to.version = from.version; to.witness = from.witness; to.pact = from.pact; \
-                       to.aware = from.aware; to.stage = from.stage
+                       to.aware = from.aware; to.stage = from.stage; to.is_over = from.is_over
 #define IsBound(i) (bound[i].version == etcd.version)
 #define MayChange (etcd.version < VERSIONS)
 
@@ -48,6 +53,15 @@ bool is_sent, decided, is_committed, is_answered, is_held; /* The write. */
 
 /* What the node in charge has polled, under the present settings. */
 bool saw_end_bound, saw_write;
+
+#if defined(UNREAD) && !defined(AWARE_UNBOUND)
+byte ruled; /* The version that added the witness, or that of `recover`. */
+#define NoteRuling ruled = etcd.version
+#define IsWitnessBound (bound[0].version >= ruled && bound[1].version >= ruled)
+#else
+#define NoteRuling skip
+#define IsWitnessBound true
+#endif
 
 #ifdef ANY_PEER
 #define IsAware(of) true
@@ -67,6 +81,18 @@ bool saw_end_bound, saw_write;
 
 inline Changed() { etcd.version++; saw_end_bound = false; saw_write = false }
 
+inline RecoverOnly(i) {
+  etcd.witness = bound[i].witness; etcd.pact = bound[i].pact; etcd.is_over = bound[i].is_over;
+  etcd.aware = bound[i].aware; etcd.stage = bound[i].stage;
+#ifndef PRESUMES_NONE
+  if :: etcd.witness && etcd.stage == None -> etcd.stage = Ending :: else fi;
+#ifndef KEEPS_AWARE
+  etcd.aware = etcd.aware && etcd.stage == Alone;
+#endif
+#endif
+  Changed(); NoteRuling
+}
+
 active proctype sites() {
   d_step { etcd.witness = true; etcd.stage = None; Copy(bound[0], etcd); Copy(bound[1], etcd) }
 end:
@@ -77,12 +103,16 @@ end:
        MayChange && (bound[0].version < etcd.version && bound[1].version < etcd.version) ->
        byte next = etcd.version;
        if :: bound[0].version > bound[1].version -> Copy(etcd, bound[0]) :: else -> Copy(etcd, bound[1]) fi;
-       etcd.version = next; next = 0; Changed()
+       etcd.version = next; next = 0; Changed(); NoteRuling
      }
+#ifdef UNREAD
+  :: d_step { MayChange -> RecoverOnly(0) }
+  :: d_step { MayChange -> RecoverOnly(1) }
+#endif
 
   /* The witness, and who knows of it. A word is sent once the logs have bound it. */
   :: d_step { IsBound(0) || IsBound(1) -> knows_witness = etcd.witness }
-  :: d_step { MayChange && !etcd.witness -> etcd.witness = true; Changed() }
+  :: d_step { MayChange && !etcd.witness -> etcd.witness = true; Changed(); NoteRuling }
   :: d_step {
 #ifndef REMOVE_ALONE
        etcd.stage == None &&
@@ -93,7 +123,7 @@ end:
 #endif
        Changed()
      }
-  :: d_step { MayChange && etcd.witness && knows_witness && !etcd.aware -> etcd.aware = true; Changed() }
+  :: d_step { MayChange && etcd.witness && knows_witness && IsWitnessBound && !etcd.aware -> etcd.aware = true; Changed() }
 
 #ifndef THIRD
   :: d_step {
@@ -102,8 +132,11 @@ end:
 #endif
        MayChange && etcd.witness && knows_witness && !etcd.pact && IsCleared -> etcd.pact = true; Changed()
      }
-  :: d_step { etcd.pact && IsBound(0) && IsBound(1) -> is_grantable = true }
-  :: d_step { MayChange && etcd.pact && IsCleared -> is_grantable = false; etcd.pact = false; Changed() }
+  :: d_step { etcd.pact && !etcd.is_over && IsBound(0) && IsBound(1) -> is_grantable = true }
+  :: d_step {
+       MayChange && etcd.pact && IsCleared -> is_grantable = false; etcd.pact = false; etcd.is_over = false;
+       bound[0].is_over = bound[0].pact; bound[1].is_over = bound[1].pact; Changed()
+     }
 #endif
 
   /* The time alone. */

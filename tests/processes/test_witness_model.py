@@ -13,6 +13,7 @@ from test_model import check
     ("RESTARTS=0 LEASE=1 BREAKS", "no property"),
     ("PACTS=1 LEASE=1 TWO RETURNS", "no property"),
     ("PACTS=1 RESTARTS=0 LEASE=1 PUT_BACK", "no property"),
+    ("PACTS=1 LEASE=1 FORGETS", "no property"),
     ("PACTS=1 FROM_RECEIPT", "one_writer"),
     ("PACTS=1 RELAY_WHOLE", "one_writer"),
     ("PACTS=1 ANY_RUN", "one_writer"),
@@ -36,6 +37,8 @@ from test_model import check
     ("PACTS=1 LEASE=1 PUT_BACK NO_ARREARS", "has_confirmed"),
     ("PACTS=1 LEASE=1 PUT_BACK ONLY_SHOWN", "has_confirmed"),
     ("PACTS=1 LEASE=1 PUT_BACK CLOSED_FORGETS", "has_confirmed"),
+    ("PACTS=1 LEASE=1 FORGETS TRUSTS_DISKS", "one_writer"),
+    ("PACTS=1 LEASE=1 FORGETS SURE_BY_RENEWAL", "one_writer"),
     ("PACTS=1 FROZEN_CLOCK", "one_writer"),
     ("LEASE=1 SEE_CROWN", "never_crowned"),
     ("PACTS=1 SEE_ALONE", "never_alone"),
@@ -49,10 +52,13 @@ def test_the_rules_hold_and_each_is_needed(defines, broken):
     ("", "no property"),
     ("THIRD", "no property"),
     ("PUT_BACK", "no property"),
+    ("UNREAD", "no property"),
+    ("UNREAD THIRD", "no property"),
     *((weakening, "keeps_replies") for weakening in (
         "BEGIN_IN_PACT", "PACT_WHILE_ALONE", "ANSWER_EARLY", "ANSWER_BY_VIEW", "DROP_UNBOUND",
         "DROP_UNSHIPPED", "REMOVE_ALONE", "THIRD ANY_PEER", "STAYS_AWARE",
-        "PUT_BACK ALONE_IN_DOUBT")),
+        "PUT_BACK ALONE_IN_DOUBT", "UNREAD PRESUMES_NONE", "UNREAD KEEPS_AWARE",
+        "UNREAD AWARE_UNBOUND")),
     ("SEE_FENCE", "never_fenced"),
 ])
 def test_a_reply_that_is_given_alone_survives_a_fenced_promotion(defines, broken):

@@ -2,6 +2,7 @@
 
 #include "cli/operate/first_answer.h"
 #include "mirror/sites/reign_news.h"
+#include "node/fencing/heir_runs.h"
 
 namespace harbor {
 namespace {
@@ -41,7 +42,18 @@ Task<FenceOutlook> FenceGuard::Ask(std::optional<Pact> claim, Duration patience)
   if (claim && outlook.obstacle.empty() && ledger_.granted != claim->number) {
     outlook.obstacle = "the primary has just changed its pact";
   }
+  if (!claim && outlook.obstacle.empty()) outlook.obstacle = co_await AskIfInDoubt();
   co_return outlook;
+}
+
+// Silence is no answer, and the nodes that were asked may be about to be marked down.
+Task<std::string> FenceGuard::AskIfInDoubt() {
+  const RecallRun request{ledger_.armed.value().heir_run};
+  for (const Instant give_up = Now() + kLongestLook;; co_await Sleep(kAskAgain)) {
+    const auto recalls = co_await Try(FirstAnswer(change_.site(), request, kPactCall));
+    if (recalls.ok() || Now() >= give_up) co_return WhyInDoubt(change_.settings(), recalls);
+    co_await change_.site().Refresh();
+  }
 }
 
 Task<FenceOutlook> FenceGuard::Look() {
@@ -88,10 +100,13 @@ Task<FenceOutlook> FenceGuard::Close(bool keeps_cut, std::optional<FailoverPolic
   co_return outlook;
 }
 
-Task<> FenceGuard::OutwaitLeases() const {
+Task<> FenceGuard::OutwaitLeases(FenceOutlook& outlook) {
   while (Now() < leases_end_at_) {
     co_await SleepUntil(leases_end_at_);
   }
+  if (!outlook.is_fenced()) co_return;
+  outlook.obstacle = co_await AskIfInDoubt();
+  RequireFlags(outlook);
 }
 
 }  // namespace harbor

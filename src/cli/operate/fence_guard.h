@@ -31,11 +31,13 @@ class FenceGuard {
   Duration lease() const { return ledger_.armed.value().lease(); }
   Instant leases_end_at() const { return leases_end_at_; }
   // Returns once no lease of the granted pact is left. Crown must follow under Close's signature.
-  Task<> OutwaitLeases() const;
+  // Throws kRefused if the heir may have been put back since its grant, and a flag is needed.
+  Task<> OutwaitLeases(FenceOutlook& outlook);
 
  private:
   // Asks again while the witness is silent, until `patience` has passed.
   Task<FenceOutlook> Ask(std::optional<Pact> claim, Duration patience);
+  Task<std::string> AskIfInDoubt();
   void RequireFlags(const FenceOutlook& outlook) const;
 
   RoleChange& change_;

@@ -372,16 +372,16 @@ Task<Promotion> Promote(RoleChange& change, PromoteOptions options) {
   }
 
   // This closes the sinks and stops any earlier command, so each log's end, and the era, are final.
-  const FenceOutlook outlook = co_await fence.Close(/*keeps_cut=*/consistent, policy);
+  FenceOutlook outlook = co_await fence.Close(/*keeps_cut=*/consistent, policy);
   co_await Describe(site, logs, needs_all);
   co_await CheckLogs(change, logs, consistent);
   const std::vector<LogId> planned = logs.ids;
   plan = co_await Plan(change, logs, consistent);
-  plan.fence = outlook;
   if (options.unattended) RequireNoArrears(logs.open);
   if (policy) RequireWithinPolicy(*policy, logs.open, fence.lease());
   if (options.unattended) co_await guard.RefuseIfBackBy(fence.leases_end_at(), logs.Askers());
-  co_await fence.OutwaitLeases();
+  co_await fence.OutwaitLeases(outlook);
+  plan.fence = outlook;
   if (consistent) {
     co_await guard.RefuseBesidePrimary(logs.Askers());
     plan.exported = co_await GoBackToOneMoment(change, plan, *options.consistent);

@@ -31,16 +31,17 @@ Task<> ChangeOwnRole(Cluster& cluster, RoleEvent event) {
       cluster, [event](Settings& settings) { settings = Transition(settings, event); });
 }
 
-bool IsInCharge(const Cluster& cluster) {
-  const View& view = cluster.view();
+std::optional<NodeId> NodeInCharge(const View& view) {
   for (uint32_t log = 0; log < view.log_count(); ++log) {
     const Member* owner = view.Find(view.OwnerOf(LogId{log}).node);
-    if (owner != nullptr && owner->Alive()) return owner->id() == cluster.self();
+    if (owner != nullptr && owner->Alive()) return owner->id();
   }
   for (const auto& [id, member] : view.members) {
-    if (member.Alive()) return id == cluster.self();
+    if (member.Alive()) return id;
   }
-  return false;
+  return std::nullopt;
 }
+
+bool IsInCharge(const Cluster& cluster) { return NodeInCharge(cluster.view()) == cluster.self(); }
 
 }  // namespace harbor

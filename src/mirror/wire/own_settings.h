@@ -18,6 +18,7 @@ Task<> ChangeOwnRole(Cluster& cluster, RoleEvent event);
 
 // Whether this node makes the changes that nobody asks for. It is the first log's owner that
 // is alive, or else the first such node. Two nodes may think so at once.
+std::optional<NodeId> NodeInCharge(const View& view);
 bool IsInCharge(const Cluster& cluster);
 
 }  // namespace harbor

@@ -94,10 +94,19 @@ Task<> SetAlone(Cluster& cluster, Settings own, Added<TimeAlone> alone, std::str
   if (co_await ChangeIfStill(cluster, std::move(own), set)) spdlog::warn("this cluster {}", deed);
 }
 
+Task<bool> HaveAllLogsBound(Cluster& cluster, uint32_t generation, uint64_t version) {
+  const std::vector<LogProgress> logs = co_await PollLogs(cluster);
+  co_return logs.size() == cluster.view().log_count() &&
+      std::ranges::all_of(logs, [&](const LogProgress& log) {
+        return std::pair(log.generation, log.version) >= std::pair(generation, version);
+      });
+}
+
 Task<> NoteIfAware(Cluster& cluster, Settings own, Peer peer) {
   const std::optional<Ruling> word =
       co_await AskAnyNode(cluster, peer, GetWordWithWitness{peer.id}, kPactCall.timeout);
   if (!own.awaited || word != own.awaited->ruled) co_return;
+  if (!co_await HaveAllLogsBound(cluster, word->generation, word->version)) co_return;
   co_await ChangeIfStill(cluster, std::move(own),
                          [name = peer.name](Settings& settings) { NoteAware(settings, name); });
 }
@@ -168,7 +177,7 @@ Task<> AloneKeeper::Step(Charge& charge, Settings own) {
   };
   // A third site that is down must not cost a sound heir its pact.
   const std::string& heir = own.witness->HeirOf(own.name);
-  const bool heir_decides = !own.alone && std::ranges::count(awaited, heir) > 0;
+  const bool heir_decides = (!own.alone || own.pact) && std::ranges::count(awaited, heir) > 0;
   const auto is_late = [&](const std::string& peer) {
     return (!heir_decides || peer == heir) && charge.peers.IsLate(peer);
   };

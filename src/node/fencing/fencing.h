@@ -15,10 +15,11 @@ class Fencing {
   Fencing(Cluster& cluster, RpcServer& server, LogRouter& logs, PromoteUnattended promote)
       : start_(cluster, server),
         lease_(cluster, server),
-        pacts_(cluster, server),
+        runs_(cluster, server),
+        pacts_(cluster, server, runs_),
         alone_(cluster, server, logs, pacts_),
         failover_(cluster, std::move(promote)) {
-    ServeAsHeir(server, cluster);
+    ServeAsHeir(server, cluster, runs_);
   }
 
   Added<FenceStatus> status() const {
@@ -30,6 +31,7 @@ class Fencing {
  private:
   StartCheck start_;
   LeaseKeeper lease_;
+  HeirRuns runs_;
   PactKeeper pacts_;
   AloneKeeper alone_;
   FailoverKeeper failover_;

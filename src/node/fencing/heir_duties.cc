@@ -26,7 +26,7 @@ CallOff AnyAfter(const Pact& pact) {
   return {pact.heir, {reign.founder, reign.era + 1, reign.stamp}};
 }
 
-Task<> HeirDuties::Settle(Cluster& cluster, PactLedger ledger) {
+Task<> HeirDuties::Settle(Cluster& cluster, PactLedger ledger, bool wants_new_pact) {
   const Settings own = cluster.settings();
   std::optional<OpenGrant> idle = ledger.open_grant;
   if (!own.witness || (idle && !IsHeirOf(own, idle->pact))) idle.reset();
@@ -36,7 +36,8 @@ Task<> HeirDuties::Settle(Cluster& cluster, PactLedger ledger) {
   }
   // The primary may not reach the witness, and this site may be put back to before it agreed.
   const std::optional<Pact>& pact = ledger.armed;
-  if (own.witness && pact && IsHeirOf(own, *pact) && Reaches(own.ended_pact, pact->number) &&
+  if (own.witness && pact && IsHeirOf(own, *pact) &&
+      (wants_new_pact || Reaches(own.ended_pact, pact->number)) &&
       !Reaches(ledger.ended, pact->number) && !Reaches(ledger.granted, pact->number)) {
     co_await CallWitness(cluster.network(), *own.witness, EndPact{*pact, true});
   }

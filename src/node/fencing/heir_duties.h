@@ -14,7 +14,8 @@ CallOff AnyAfter(const Pact& pact);
 class HeirDuties {
  public:
   // To be called with each ledger that the node in charge hears. Does nothing but on a standby.
-  Task<> Settle(Cluster& cluster, PactLedger ledger);
+  // With `wants_new_pact`, it ends the armed one.
+  Task<> Settle(Cluster& cluster, PactLedger ledger, bool wants_new_pact);
 
  private:
   std::optional<OpenGrant> idle_;  // A grant that this standby has not been seen to use.

@@ -14,7 +14,8 @@ constexpr CallOptions kPactCall{.priority = Priority::kCommit, .timeout = 2s};
 struct Renewal {
   std::optional<Ruling> word;  // The latest that it has stored with a witness.
   bool has_ended = false;      // It has agreed to end the pact.
-  HARBOR_FIELDS(word, has_ended);
+  uint64_t run = 0;            // For the next pact. See heir_runs.h.
+  HARBOR_FIELDS(word, has_ended, run);
 };
 
 // The witness answers, and so does any node of the heir. Success is a lease.
@@ -116,6 +117,15 @@ struct ConsultWitness {
   WitnessEntry witness;
   AskWitness question;
   HARBOR_FIELDS(witness, question);
+};
+
+// Asks a node of the heir whether any still remembers that run. See heir_runs.h.
+struct RecallRun {
+  static constexpr std::string_view kMethod = "node.recall_run";
+  using Reply = bool;
+
+  uint64_t run = 0;
+  HARBOR_FIELDS(run);
 };
 
 // Has a node of the primary end the present pact, if there is one, and drop it from the settings.

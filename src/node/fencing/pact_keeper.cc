@@ -42,7 +42,8 @@ Contact PactKeeper::Watch::Note(std::string problem) {
   return {std::move(problem), Now() - *since_};
 }
 
-PactKeeper::PactKeeper(Cluster& cluster, RpcServer& server) : cluster_(cluster) {
+PactKeeper::PactKeeper(Cluster& cluster, RpcServer& server, HeirRuns& runs)
+    : cluster_(cluster), runs_(runs) {
   server.Handle<LeavePact>([this](LeavePact) { return Leave(); });
   scope_.Spawn(Run());
   scope_.Spawn(KeepEndingBrokenPact());
@@ -96,38 +97,49 @@ Task<> PactKeeper::Step(Settings own) {
   std::string obstacle = WhyNoPact(own);
   if (obstacle.empty()) co_return co_await StepAsPrimary(std::move(own));
   charge_->witness = charge_->heir = {};
-  Result<PactLedger> ledger = co_await Try(SwapNews(own));
+  Result<WitnessReport> report = co_await Try(SwapNews(own));
   if (!Reigns(own)) {
-    obstacle = ledger.ok() ? WhyNoGrant(own, *ledger) : ProblemOf(TheWitness(own), ledger);
+    obstacle = report.ok() ? WhyNoGrant(own, report->ledger) : ProblemOf(TheWitness(own), report);
+  }
+  bool wants_new_pact = false;
+  if (obstacle.empty()) {
+    Result<bool> recalls = co_await Try(runs_.Recall(report->ledger.armed->heir_run));
+    obstacle = WhyInDoubt(own, recalls);
+    const Contact run = charge_->run.Note(recalls.ok() ? obstacle : "");
+    // With no primary to make one, the old pact is kept for a node that may wake and remember.
+    wants_new_pact =
+        !run.problem.empty() && run.lasted > WitnessReport::kSilence && report->hears_primary;
   }
   charge_->obstacle = std::move(obstacle);
   charge_->obstacle_is_of = RoleAndPactOf(own);
-  if (ledger.ok()) co_await charge_->duties.Settle(cluster_, std::move(*ledger));
+  if (report.ok()) co_await charge_->duties.Settle(cluster_, report->ledger, wants_new_pact);
 }
 
-Task<PactLedger> PactKeeper::SwapNews(Settings own) {
+Task<WitnessReport> PactKeeper::SwapNews(Settings own) {
   const ReignNews news = NewsOf(own);
-  const auto [ledger, hears_primary, forecast] = co_await CallWitness(
+  WitnessReport report = co_await CallWitness(
       cluster_.network(), *own.witness, AskWitness{news.latest, news.leader, own.TakesWrites()});
+  const PactLedger& ledger = report.ledger;
   scope_.Spawn(TellIfNoPact(cluster_, ledger));
   if (ledger.latest.Supersedes(news.latest) && !cluster_.network().IsReceiver(ledger.leader)) {
     std::ignore = co_await Try(NoteReign(cluster_, ledger.latest, ledger.leader));
   }
-  co_return ledger;
+  co_return report;
 }
 
 Task<> PactKeeper::StepAsPrimary(Settings own) {
   Scope calls;
   const Future<Renewal> from_heir =
-      Start(calls, charge_->line.Call(own, RenewLease{own.pact.value_or(NextPact(own, 0))}));
-  Result<PactLedger> ledger = co_await Try(SwapNews(own));
+      Start(calls, charge_->line.Call(own, RenewLease{own.pact.value_or(NextPact(own, 0, 0))}));
+  Result<WitnessReport> report = co_await Try(SwapNews(own));
   Result<Renewal> renewal = co_await from_heir.Outcome();
-  const bool is_granted = ledger.ok() && own.pact && Reaches(ledger->granted, own.pact->number);
+  const bool is_granted =
+      report.ok() && own.pact && Reaches(report->ledger.granted, own.pact->number);
   const PactFacts facts{
       .witness = charge_->witness.Note(is_granted ? "the witness has granted a promotion"
-                                                  : ProblemOf(TheWitness(own), ledger)),
+                                                  : ProblemOf(TheWitness(own), report)),
       .heir = charge_->heir.Note(ProblemOf(TheHeir(own), renewal)),
-      .ledger = ledger.ok() ? *ledger : PactLedger{},
+      .ledger = report.ok() ? report->ledger : PactLedger{},
       .renewal = renewal.ok() ? *renewal : Renewal{},
       .is_resting = Now() < rest_ends_at_,
       .heir_only_receives = cluster_.network().IsReceiver(own.witness->HeirOf(own.name))};
@@ -135,19 +147,19 @@ Task<> PactKeeper::StepAsPrimary(Settings own) {
   charge_->obstacle = plan.obstacle;
   charge_->obstacle_is_of = RoleAndPactOf(own);
   if (cluster_.lease().presumed() && plan.step != PactPlan::Step::kArm) co_return;
-  if (plan.step == PactPlan::Step::kMake) co_await Make(own, facts.ledger.run);
+  if (plan.step == PactPlan::Step::kMake) co_await Make(own, facts.ledger.run, facts.renewal.run);
   if (plan.step == PactPlan::Step::kArm) co_await Arm(own);
   if (plan.step == PactPlan::Step::kEnd) {
-    co_await End(own, ledger.ok(), renewal.ok());
+    co_await End(own, report.ok(), renewal.ok());
     spdlog::warn("this cluster has ended its pact, and cannot be fenced: {}", plan.obstacle);
   }
 }
 
 // The heir has the word of this version, and might lack a later one.
-Task<> PactKeeper::Make(Settings own, uint64_t witness_run) {
-  co_await NoteInOwnSettings(cluster_, [own, witness_run](Settings& settings) {
+Task<> PactKeeper::Make(Settings own, uint64_t witness_run, uint64_t heir_run) {
+  co_await NoteInOwnSettings(cluster_, [own, witness_run, heir_run](Settings& settings) {
     if (settings.generation != own.generation || settings.version != own.version) return;
-    settings.pact = NextPact(own, witness_run);
+    settings.pact = NextPact(own, witness_run, heir_run);
   });
 }
 
@@ -205,12 +217,12 @@ Task<> PactKeeper::KeepEndingBrokenPact() {
 Task<> PactKeeper::EndBrokenPact(Settings own) {
   own.pact = own.broken_pact->pact;
   own.witness = own.broken_pact->witness;
-  Result<PactLedger> ledger = co_await Try(SwapNews(own));
-  if (ledger.ok() && ledger->run != own.pact->witness_run) {
+  Result<WitnessReport> report = co_await Try(SwapNews(own));
+  if (report.ok() && report->ledger.run != own.pact->witness_run) {
     co_await ChangeOwnSettings(cluster_,
                                [pact = *own.pact](Settings& settings) { Forget(settings, pact); });
   } else {
-    co_await End(own, ledger.ok(), own.FindPeer(own.witness->HeirOf(own.name)) != nullptr);
+    co_await End(own, report.ok(), own.FindPeer(own.witness->HeirOf(own.name)) != nullptr);
   }
   spdlog::info("no promotion can use the pact that was dropped by force");
 }

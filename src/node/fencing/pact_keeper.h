@@ -4,6 +4,7 @@
 #include "core/runtime/backoff.h"
 #include "node/fencing/heir_duties.h"
 #include "node/fencing/heir_line.h"
+#include "node/fencing/heir_runs.h"
 #include "node/fencing/pact_plan.h"
 #include "node/messages/status_messages.h"
 
@@ -13,7 +14,7 @@ namespace harbor {
 // primary, it also makes, arms and ends pacts. Two nodes may do so at once.
 class PactKeeper {
  public:
-  PactKeeper(Cluster& cluster, RpcServer& server);
+  PactKeeper(Cluster& cluster, RpcServer& server, HeirRuns& runs);
 
   Added<FenceStatus> status() const;
   // As LeavePact.
@@ -37,6 +38,7 @@ class PactKeeper {
     HeirDuties duties;
     Watch witness;
     Watch heir;
+    Watch run;              // On an heir: whether it remembers that of the armed pact.
     std::set<LogId> bound;  // The logs that are known to have bound `bound_pact`.
     Ruling bound_pact;
     std::string obstacle;
@@ -46,15 +48,16 @@ class PactKeeper {
   Task<> Run();
   void NoteEndedPact();
   Task<> Step(Settings own);
-  Task<PactLedger> SwapNews(Settings own);
+  Task<WitnessReport> SwapNews(Settings own);
   Task<> StepAsPrimary(Settings own);
-  Task<> Make(Settings own, uint64_t witness_run);
+  Task<> Make(Settings own, uint64_t witness_run, uint64_t heir_run);
   Task<> Arm(Settings own);
   Task<> End(Settings own, bool ask_witness, bool ask_heir);
   Task<> KeepEndingBrokenPact();
   Task<> EndBrokenPact(Settings own);
 
   Cluster& cluster_;
+  HeirRuns& runs_;
   std::optional<Charge> charge_;
   Added<WitnessEntry> last_witness_;
   Added<Pact> last_pact_;

@@ -6,6 +6,7 @@
 #include "core/runtime/racers.h"
 #include "node/fencing/messages.h"
 #include "testkit/simulator/lost_etcd_fixture.h"
+#include "testkit/simulator/lost_extents.h"
 #include "testkit/simulator/payers.h"
 #include "testkit/simulator/seed_range.h"
 #include "tests/simulated/witness/three_sites.h"
@@ -56,6 +57,14 @@ struct Paying : ThreeSites {
       const bool passes = message.method == RenewLease::kMethod;
       return Scenario::Fate{.lost = CrossesLink(message) && message.to.site == site && !passes};
     };
+  }
+
+  void RecoverPrimary(bool force = false) {
+    RunFor(3s);
+    Must([this, force](Command& command) {
+      const Settings initial{.name = "primary", .code = primary.plan().code, .logs = 3};
+      return Finish(Recover(command.Open(primary), initial, ListedNodes(primary), force));
+    });
   }
 
   void PromoteAndAudit(Site& site) {
@@ -211,14 +220,80 @@ TEST(Alone, OutlastsALostEtcd) {
   at.GoAlone();
   at.ExpectPayments(true);
   at.primary.etcd().Wipe();
-  at.RunFor(3s);
-  at.Must([&](Command& command) {
-    const Settings initial{.name = "primary", .code = at.primary.plan().code, .logs = 3};
-    return Finish(Recover(command.Open(at.primary), initial, ListedNodes(at.primary), false));
-  });
+  at.RecoverPrimary();
   EXPECT_TRUE(IsAlone(at.primary));
   at.RunFor(5s);
   at.ExpectPayments(true);
+}
+
+// Takes a log's files off the disks of a site that is off. Yields what stops it, and returns them.
+std::function<void()> SetFilesAside(Site& site, LogId log) {
+  const std::string folder = fmt::format("blocks/{}/", Raw(log));
+  const auto is_of_log = [&](const auto& file) { return file.first.starts_with(folder); };
+  std::map<Node*, sim::Drive::Image> aside;
+  for (Node& node : site.nodes()) {
+    sim::Drive::Image rest = aside[&node] = node.machine.drive().SyncedImage();
+    std::erase_if(rest.files, is_of_log);
+    std::erase_if(aside[&node].files, std::not_fn(is_of_log));
+    node.machine.drive().Restore(rest);
+  }
+  return [aside]() mutable {
+    for (auto& [node, of_log] : aside) {
+      node->machine.LosePower();
+      sim::Drive::Image all = node->machine.drive().SyncedImage();
+      all.folders.merge(of_log.folders);
+      all.files.merge(of_log.files);
+      node->machine.drive().Restore(all);
+    }
+  };
+}
+
+// The logs that it reads are from before the time, and it cannot tell about the other.
+TEST(Alone, IsPresumedByARecoverThatCannotReadALog) {
+  constexpr LogId kUnread{2};
+  for (const bool has_pact : {true, false}) {
+    SCOPED_TRACE(has_pact);
+    Paying at;
+    at.payers.Stop();
+    at.Must(SetUser(at.primary, false));
+    has_pact ? at.LoseEntriesTo("dr") : at.fabric().Cut("primary", "dr");
+    at.RunFor(15s);
+    std::map<LogId, Position> kept;
+    for (const LogId log : at.scenario.logs()) {
+      kept[log] = at.primary.Status(log).value().last;
+    }
+    const auto put_back = SnapshotOfDisks(at.primary);
+    at.Must(SetUser(at.primary, true));
+    at.GoAlone();
+    put_back();
+    at.primary.etcd().Wipe();
+    const auto return_files = SetFilesAside(at.primary, kUnread);
+    at.scenario.monitor().AllowGoingBack(at.primary);
+    for (const auto& [log, last] : kept) {
+      at.primary.ledger(log).AllowGoingBack();
+      at.primary.ledger(log).Fork(Epoch{uint64_t{1} << kGenerationShift}, last);
+    }
+    at.primary.BootStopped();
+    at.RecoverPrimary();
+    EXPECT_EQ(at.HasPact(), has_pact);
+    at.fabric().Heal();
+    at.scenario.intercept = nullptr;
+    at.RunFor(25s);
+    EXPECT_EQ(at.primary.Owner(kUnread), nullptr);
+    EXPECT_FALSE(at.HasPact());
+    at.MustFail(at.witness.Remove(at.primary, false), "has answered users alone");
+
+    return_files();
+    at.primary.BootStopped();
+    at.RecoverPrimary(/*force=*/true);
+    at.RunFor(5s);
+    if (FindLost(at.primary, kUnread)) {  // Its last entries were only in the nodes' journals.
+      at.primary.ledger(kUnread).AllowGoingBack();
+      Result<Position> last = Accept(at.scenario, at.primary, kUnread, AcceptedLoss::kTail);
+      at.primary.ledger(kUnread).Fork(at.primary.view().OwnerOf(kUnread).epoch, *last);
+    }
+    at.witness.AwaitFence(at.primary);
+  }
 }
 
 TEST(Alone, APrimaryThatMayHaveForgottenAPactIsNot) {

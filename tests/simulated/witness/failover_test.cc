@@ -1,8 +1,6 @@
 // Promotions that no operator makes or finishes. Witnessed checks the fence, the policy and the
 // limit on loss, in every test.
 
-#include <gtest/gtest-spi.h>
-
 #include "cluster/members/records/audit_trail.h"
 #include "node/fencing/messages.h"
 #include "testkit/simulator/console.h"
@@ -415,33 +413,80 @@ TEST(Failover, AnHeirThatWasPutBackUsesNoPactThatItHadEnded) {
   at.MustFail(at.Promote(at.dr), "has ended its pact");
 }
 
-// The primary serves without a lease, and only the heir knew of that.
-TEST(OpenBug, AnHeirThatWasPutBackUsesAPactThatItEndedWithoutTheWitness) {
-  for (const bool restarts_witness : {false, true}) {
-    SCOPED_TRACE(restarts_witness);
-    RestoredHeir at;
-    const auto put_back = at.TakeSnapshot();
-    at.Isolate(kWitness);
-    at.scenario.Await("the pact's end", [&] { return !at.HasPact(); });
-    at.RunFor(3s);
-    put_back();
-    at.fabric().Heal();
-    at.Isolate("primary");
-    if (restarts_witness) {  // What the known issues advise.
-      at.witness.machine().Crash();
-      at.witness.Restart();
-    }
-    at.RunFor(10s);
-    at.ExpectServes(at.primary);
-    // The judge would end the test at the first write after the promotion.
-    CutPower(AllOf(at.primary));
-    const bool is_refused = !at.crowd.Run(at.Promote(at.dr)).ok();
-    if (restarts_witness) {
-      EXPECT_TRUE(is_refused);
-    } else {
-      EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
-    }
+void LoseAllBetweenTheSitesButThePact(ThreeSites& at) {
+  at.scenario.intercept = [](const Scenario::Message& message) {
+    const bool is_of_pact = message.from.site == kWitness || message.to.site == kWitness ||
+                            message.method == RenewLease::kMethod ||
+                            message.method == EndPact::kMethod;
+    return Scenario::Fate{.lost = CrossesLink(message) && !is_of_pact};
+  };
+}
+
+// The primary then serves without a lease, and only the heir knew of that.
+void ForgetAnEndThatTheWitnessMissed(RestoredHeir& at) {
+  const auto put_back = at.TakeSnapshot();
+  at.Isolate(kWitness);
+  at.scenario.Await("the pact's end", [&] { return !at.HasPact(); });
+  at.RunFor(3s);
+  put_back();
+  at.fabric().Heal();
+  at.fabric().Cut("primary", kWitness);
+}
+
+TEST(Failover, AnHeirThatWasPutBackUsesNoPactThatItEndedWithoutTheWitness) {
+  RestoredHeir at;
+  ForgetAnEndThatTheWitnessMissed(at);
+  at.Isolate("primary");
+  at.RunFor(10s);
+  at.ExpectServes(at.primary);
+  // The judge would end the test at the first write after the promotion.
+  CutPower(AllOf(at.primary));
+  at.MustFail(at.Promote(at.dr), "may have forgotten");
+  at.Must(at.PromoteUnfenced(at.dr));
+}
+
+TEST(Failover, AnHeirThatWasPutBackAndHasCaughtUpUsesNoSuchPactEither) {
+  RestoredHeir at;
+  // It confirms nothing after the snapshot, so the primary has no loss to tell it of.
+  LoseAllBetweenTheSitesButThePact(at);
+  at.RunFor(1s);
+  ForgetAnEndThatTheWitnessMissed(at);
+  at.scenario.intercept = nullptr;
+  at.RunFor(10s);
+  at.Isolate("primary");
+  at.RunFor(15s);
+  EXPECT_TRUE(IsStandby(at.dr));
+  at.ExpectServes(at.primary);
+}
+
+TEST(Failover, AnHeirThatWasPutBackAndHasANewPactStillNeedsWhatItConfirmed) {
+  RestoredHeir at;
+  const auto put_back = at.TakeSnapshot();
+  at.RunFor(3s);
+  const Pact old = *at.primary.view().settings.pact;
+  LoseAllBetweenTheSitesButThePact(at);
+  put_back();
+  at.scenario.Await("the pact's end", [&] { return at.primary.view().settings.pact != old; });
+  at.witness.AwaitFence(at.primary);
+  at.Isolate("primary");
+  at.RunFor(15s);
+  EXPECT_TRUE(IsStandby(at.dr));
+  at.AwaitObstacle(at.dr, "all that it confirmed");
+  at.scenario.intercept = nullptr;
+}
+
+TEST(Failover, AnHeirWhoseNodesRestartOneByOneKeepsItsPact) {
+  Automatic at;
+  const Pact pact = *at.primary.view().settings.pact;
+  for (Node& node : at.dr.nodes()) {
+    node.machine.Crash();
+    at.dr.BootStopped();
+    at.RunFor(2s);
   }
+  at.AwaitReady(at.primary, at.dr);
+  EXPECT_EQ(*at.primary.view().settings.pact, pact);
+  at.Isolate("primary");
+  at.AwaitWrite(at.dr, 10s);
 }
 
 TEST(Failover, AnHeirThatLostPowerIsReadyAgainOnceItHasHeardThePrimary) {

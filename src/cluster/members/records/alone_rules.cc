@@ -37,6 +37,13 @@ bool AnswersAlone(const Settings& bound, const IsReceiver& is_receiver) {
   return bound.alone && !bound.alone->is_ending && MayBeginAlone(bound, is_receiver);
 }
 
+void PresumeAlone(Settings& recovered, WallMs now_ms) {
+  if (!recovered.witness || !recovered.role.Is<roles::Primary>()) return;
+  if (!recovered.alone) recovered.alone = TimeAlone{now_ms, /*is_ending=*/true};
+  // It may have missed a removal of the witness too, unless a log had yet to bind the time's end.
+  if (recovered.alone->is_ending) recovered.aware_peers.reset();
+}
+
 void ReviewAlone(const Settings& before, Settings& after) {
   if (!Reigns(after)) after.alone.reset();
   if (after.alone && (!after.witness || !after.role.Is<roles::Primary>())) {
@@ -45,7 +52,8 @@ void ReviewAlone(const Settings& before, Settings& after) {
          "or pause those that are down if another is up",
          after.name);
   }
-  HARBOR_CHECK(!after.alone || !after.pact);
+  HARBOR_CHECK(!after.alone || !after.pact ||
+               (after.alone->is_ending && before.alone && before.pact == *after.pact));
   if (!Reigns(after) || !after.witness) after.aware_peers.reset();
   if (!after.aware_peers) return;
   std::erase_if(*after.aware_peers, [&](const std::string& name) {

@@ -13,6 +13,9 @@
 // 3. End.    A log that has bound the end waits for receipts again.
 // 4. Drop.   Only once every awaited peer that may lead holds what each log held with the end
 //            bound. Until then the primary keeps its witness and its role.
+// 5. Recover. Any one log may be alone in having bound the time. So unless `recover` reads each log
+//            to its end and finds none, it presumes a time that is ending. A peer is noted as aware
+//            only once every log has bound the witness, so that `recover` cannot forget that too.
 
 #include "cluster/members/records/settings.h"
 
@@ -30,6 +33,9 @@ bool AreAllAware(const Settings& primary, const IsReceiver& is_receiver);
 bool MayBeginAlone(const Settings& primary, const IsReceiver& is_receiver);
 // For a log, with the settings that it has bound.
 bool AnswersAlone(const Settings& bound, const IsReceiver& is_receiver);
+
+// For `recover`, which may have missed a time alone. The settings keep any pact.
+void PresumeAlone(Settings& recovered, WallMs now_ms);
 
 // For ChangeSettings. Throws kRefused for a change that breaks rule 4.
 void ReviewAlone(const Settings& before, Settings& after);

@@ -10,10 +10,11 @@ struct Pact {
   ClusterId heir{};
   uint64_t witness_run = 0;  // Random for each process, since a witness forgets all when it ends.
   uint32_t lease_ms = 0;     // So that a promotion by any release waits long enough.
+  uint64_t heir_run = 0;     // An heir that has forgotten it may have forgotten the pact's end.
 
   Duration lease() const { return 1ms * lease_ms; }
   bool operator==(const Pact&) const = default;
-  HARBOR_FIELDS(number, heir, witness_run, lease_ms);
+  HARBOR_FIELDS(number, heir, witness_run, lease_ms, heir_run);
 };
 
 // One that an operator dropped by force. The others may still take it to be in force.

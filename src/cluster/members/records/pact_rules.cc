@@ -28,7 +28,8 @@ Reign OwnReign(const Settings& primary) {
 std::string WhyNoPact(const Settings& primary) {
   if (!primary.witness) return "no witness is recorded";
   if (!primary.role.Is<roles::Primary>()) return fmt::format("{} takes no writes", primary.name);
-  if (primary.alone) return "its peers may lack writes that it has answered alone";
+  // Only `recover` leaves both. That pact has either ended, or stood throughout.
+  if (primary.alone && !primary.pact) return "its peers may lack writes that it has answered alone";
   const std::string& name = primary.witness->HeirOf(primary.name);
   const Peer* heir = FindHeir(primary);
   if (heir == nullptr) return fmt::format("its heir, {}, is not a peer", name);
@@ -37,12 +38,13 @@ std::string WhyNoPact(const Settings& primary) {
   return "";
 }
 
-Pact NextPact(const Settings& primary, uint64_t witness_run) {
+Pact NextPact(const Settings& primary, uint64_t witness_run, uint64_t heir_run) {
   HARBOR_CHECK(WhyNoPact(primary).empty());
   return {.number = {OwnReign(primary), primary.generation, primary.version + 1},
           .heir = FindHeir(primary)->id,
           .witness_run = witness_run,
-          .lease_ms = kLeaseLength / 1ms};
+          .lease_ms = kLeaseLength / 1ms,
+          .heir_run = heir_run};
 }
 
 Pact PresumedPact(const Settings& primary) {

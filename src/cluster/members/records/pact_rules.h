@@ -15,6 +15,7 @@
 //           keeps its role and its witness, and awaits its heir.
 // 6. Grant. The witness grants the heir a pact that is armed, and that it has not agreed to end.
 // 7. Crown. The heir closes, unless it has agreed to end that pact, and then outwaits every lease.
+//           It must be sure that it has forgotten no end. See node/fencing/heir_runs.h.
 // 8. Return. An heir that is still a standby stops every promotion that has begun. The witness then
 //           drops its grants to that heir, unless one has been claimed since the heir last asked.
 //
@@ -37,7 +38,7 @@ Reign OwnReign(const Settings& primary);
 // Why these settings allow no pact, whoever answers, or nothing.
 std::string WhyNoPact(const Settings& primary);
 // The pact that the next version of these settings would hold. They must allow one.
-Pact NextPact(const Settings& primary, uint64_t witness_run);
+Pact NextPact(const Settings& primary, uint64_t witness_run, uint64_t heir_run);
 // Stands for any that a primary with a witness may have forgotten. Only its heir renews it, and it
 // has none if that is no peer.
 Pact PresumedPact(const Settings& primary);

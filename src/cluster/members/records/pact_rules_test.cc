@@ -43,10 +43,10 @@ class PactRules : public testing::Test {
              .peers = {{.name = "b", .id = kB}, {.name = "c", .id = ClusterId{3}}},
              .level = FormatLevel::kContinuity},
             [this](Settings& own) { own.witness = entry; });
-  const Pact pact = NextPact(free, kRun);
+  const Pact pact = NextPact(free, kRun, 0);
   const Settings bound = After(free, [this](Settings& own) { own.pact = pact; });
   const Settings released = After(bound, [](Settings& own) { own.pact.reset(); });
-  const Pact later = NextPact(released, kRun);
+  const Pact later = NextPact(released, kRun, 0);
   const Settings heir{.version = 1,
                       .id = kB,
                       .name = "b",
