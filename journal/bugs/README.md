@@ -814,4 +814,5 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [A node of 0.4.1 waited for ever for arrears that were unknown](unknown-arrears-close-a-standby-of-0.4.1.md)
 - [etcd grew for as long as its members kept restarting](etcd-grows-while-its-members-restart.md)
 - [An heir waited for a lander that was still claiming its stream](heir-misses-a-lander-that-is-claiming.md)
+- [An heir that knew nothing of DR, or only what was stale, had no lander](cold-heir-has-no-lander.md)
 - [Repair stayed at its floor for lag that it did not cause](repair-yields-to-lag-that-it-does-not-cause.md)

@@ -13,6 +13,8 @@ constexpr Duration kFailedFor = 250ms;
 // For a hedge that lacks a budget, or a second lander that is on time.
 constexpr Duration kHedgeRetryTick = 5ms;
 constexpr Duration kWarmingInterval = 10s;
+// A lander that is in use is called well within this.
+constexpr Duration kColdAfter = 15s;
 constexpr Duration kWarmingTime = 60ms;
 constexpr size_t kFirstFlightBytes = 14 * kKiB;
 // A hedge that was not needed costs a few bytes, and each millisecond that one waits is lag.
@@ -29,12 +31,14 @@ Instant Rounded(Instant time) { return std::chrono::ceil<std::chrono::millisecon
 
 Landers::Landers(PeerLink& link) : link_(link), timer_(kHedgeRules) {}
 
+bool Landers::Lander::is_cold() const { return reached_at < Now() - kColdAfter; }
+
 void Landers::Prepare(const Peer& peer, std::span<const LogId> streams) {
   if (peer_ != peer) peer_ = peer;
   for (const LogId stream : streams) {
     // One that has stalled for long may be silent for good, and replaced.
     const Lander& lander = LanderOf(stream);
-    if (lander.address.empty() ||
+    if (lander.is_cold() ||
         (lander.is_silent() && Now() >= lander.overdue_copy + 2 * timer_.HedgeAfter())) {
       Seek(stream);
     }
@@ -45,8 +49,19 @@ bool Landers::CanTake(LogId log, std::span<const LogId> streams, Reach reach) {
   return Choose(log, streams, reach).has_value();
 }
 
+// Under a rate limit a copy waits for its turn, by when the door may be gone.
+bool Landers::GoesByDoor(const Lander& lander, Reach reach) const {
+  return lander.is_cold() && reach == Reach::kOrByDoor && !link_.doors().empty() &&
+         peer_.bytes_per_second == 0;
+}
+
+// Each stream keeps to one, so that a failed door stops only one of them.
+const Address& Landers::DoorFor(const Landing& landing, LogId stream) const {
+  return (stream == landing.first_stream ? link_.doors().front() : link_.doors().back()).owner;
+}
+
 bool Landers::IsBetter(const Lander& lander, const Lander& earlier_choice) {
-  if (lander.address.empty() != earlier_choice.address.empty()) return !lander.address.empty();
+  if (lander.is_cold() != earlier_choice.is_cold()) return !lander.is_cold();
   if (lander.is_silent() != earlier_choice.is_silent()) return earlier_choice.is_silent();
   const Instant now = Now();
   if (lander.trips.IsQuickerThan(earlier_choice.trips, now)) return true;
@@ -56,14 +71,12 @@ bool Landers::IsBetter(const Lander& lander, const Lander& earlier_choice) {
 
 // All of the node's logs choose alike, or they would need two messages a tick.
 std::optional<LogId> Landers::Choose(LogId log, std::span<const LogId> streams, Reach reach) {
-  // Under a rate limit a copy waits for its turn, by when the door may be gone.
-  const bool has_door = reach == Reach::kOrByDoor && link_.door() && peer_.bytes_per_second == 0;
   std::optional<LogId> best;
   for (const LogId stream : streams) {
     const Lander& lander = LanderOf(stream);
     const auto failed = lander.failed_until.find(log);
     const bool has_failed = failed != lander.failed_until.end() && Now() < failed->second;
-    if ((lander.address.empty() && !has_door) || has_failed) continue;
+    if ((lander.address.empty() && !GoesByDoor(lander, reach)) || has_failed) continue;
     if (!best || IsBetter(lander, LanderOf(*best))) best = stream;
   }
   return best;
@@ -78,6 +91,7 @@ Task<Duration> Landers::Land(Request request) {
   landing->request = std::move(request);
   const std::optional<LogId> first = ChooseNext(*landing);
   HARBOR_CHECK(first.has_value());
+  landing->first_stream = landing->request.streams.front();
   Send(landing, *first, Copy::kFirst);
   const std::optional<LogId> second = ChooseNext(*landing);
   if (second) KeepWarm(*second);
@@ -92,6 +106,9 @@ bool Landers::WantsEarlyCopy(const Landing& landing, const Lander& first, const 
   // An operator who limits the rate has said that bytes are scarce.
   if (peer_.bytes_per_second != 0 || second.is_silent()) return false;
   if (!budget.HasRoom(1ms * landing.request.parcel.lag_ms)) return false;
+  // Nothing tells yet whether that door or its lander is well, or when a receipt is late.
+  // Through one door, both copies could be lost with it.
+  if (GoesByDoor(first, landing.request.reach)) return link_.doors().size() > 1;
   return Now() < second.warms_until ||
          budget.IsWorthEarlyCopies(first.trips.StalledShareOfTime(Now()));
 }
@@ -100,7 +117,7 @@ bool Landers::WantsEarlyCopy(const Landing& landing, const Lander& first, const 
 // packets in its first round trip, so a busy node widens it with real copies.
 void Landers::KeepWarm(LogId stream) {
   Lander& lander = LanderOf(stream);
-  if (lander.address.empty() || Now() < lander.last_sent_at + kWarmingInterval) return;
+  if (lander.is_cold() || Now() < lander.last_sent_at + kWarmingInterval) return;
   lander.last_sent_at = Now();
   if (link_.copies().burst_bytes() > kFirstFlightBytes) lander.warms_until = Now() + kWarmingTime;
   scope_.Spawn(CheckOn(stream));
@@ -109,7 +126,8 @@ void Landers::KeepWarm(LogId stream) {
 Task<> Landers::CheckOn(LogId stream) {
   const std::shared_ptr<Lander> lander = streams_[stream].lander;
   auto found = co_await Try(link_.AskAsABatch(PeerAt(peer_.name, lander->address), stream));
-  if (!found.ok() || found->epoch != lander->epoch) Seek(stream);
+  if (!found.ok() || found->epoch != lander->epoch) co_return Seek(stream);
+  lander->reached_at = Now();
 }
 
 void Landers::Send(const LandingPtr& landing, LogId stream, Copy copy) {
@@ -142,8 +160,8 @@ Task<> Landers::Deliver(std::weak_ptr<Landing> weak, LogId stream) {
   Bundler::Parcel parcel = weak.lock()->request.parcel;
   parcel.stream = stream;
   const LogId log = parcel.batch.log;
-  parcel.route.pass_on = lander->address.empty();
-  const Address address = parcel.route.pass_on ? link_.door().value().owner : lander->address;
+  const bool by_door = parcel.route.pass_on = GoesByDoor(*lander, weak.lock()->request.reach);
+  const Address address = by_door ? DoorFor(*weak.lock(), stream) : lander->address;
   const Future<Duration> receipt =
       link_.bundler().Send(PeerAt(peer_.name, address), std::move(parcel));
 
@@ -175,6 +193,7 @@ Task<> Landers::Deliver(std::weak_ptr<Landing> weak, LogId stream) {
     lander->answered_copy = sent_at;
     lander->answered_at = Now();
   }
+  if (held.ok() && !by_door) lander->reached_at = Now();
   const Duration trip = std::max(Now() - crossed_at, Duration{});
   // A refusal is quick, and says nothing of how soon the lander commits.
   if (held.ok() || is_overdue) lander->trips.NoteTrip(trip, timer_.Usual(), Now());
@@ -229,12 +248,20 @@ void Landers::Seek(LogId stream) {
 Task<> Landers::Locate(LogId id) {
   Stream& stream = streams_.at(id);
   const Instant next_try = Now() + kSinkIsLate;
-  auto found = co_await Try(link_.Find(peer_, {id, stream.lander->epoch, kWaitAtPeer / 1ms}));
+  const bool is_cold = stream.lander->is_cold();
+  const Epoch past = is_cold ? Epoch{} : stream.lander->epoch;
+  auto found = co_await Try(link_.Find(peer_, {id, past, kWaitAtPeer / 1ms}));
   // The peer may have been replaced, so an earlier epoch is news too.
-  if (found.ok() && !found->owner.empty() &&
-      (found->epoch != stream.lander->epoch || found->owner != stream.lander->address)) {
-    co_await link_.Connect(found->Owner());
-    stream.lander = std::make_shared<Lander>(Lander{found->owner, found->epoch});
+  const bool is_news =
+      found.ok() && !found->owner.empty() &&
+      (found->epoch != stream.lander->epoch || found->owner != stream.lander->address);
+  bool is_reached = false;
+  if (is_news || (is_cold && found.ok() && !found->owner.empty())) {
+    is_reached = (co_await Try(link_.AskAsABatch(found->Owner(), {}))).ok();
+  }
+  if (is_news) stream.lander = std::make_shared<Lander>(Lander{found->owner, found->epoch});
+  if (is_reached) {
+    stream.lander->reached_at = Now();
   } else {
     co_await SleepUntil(next_try);
   }

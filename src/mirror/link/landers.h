@@ -21,8 +21,8 @@ class Landers {
   // Starts finding and connecting to the landers of these streams that it does not know, or
   // that may have been replaced.
   void Prepare(const Peer& peer, std::span<const LogId> streams);
-  // A door passes batches on while no lander is connected, which takes four round trips. One of an
-  // earlier release does not.
+  // Doors pass batches on while a lander is cold, since finding it and connecting take four round
+  // trips or more. Those of an earlier release do not.
   enum class Reach : uint8_t { kDirectly, kOrByDoor };
   // Whether one of them is in reach, and has not just failed that log.
   bool CanTake(LogId log, std::span<const LogId> streams, Reach reach);
@@ -46,6 +46,7 @@ class Landers {
   struct Lander {
     Address address;  // Empty until one is connected.
     Epoch epoch{};
+    Instant reached_at = Instant::min();  // When it last answered at that address.
     std::map<LogId, Instant> failed_until;
     // When the latest copies were sent that it has let fall overdue, and that it has answered.
     Instant overdue_copy = Instant::min();
@@ -55,6 +56,8 @@ class Landers {
     Instant warms_until = Instant::min();
     Instant last_sent_at = Instant::min();
 
+    // It may have moved, and its connection may be closed.
+    bool is_cold() const;
     bool is_silent() const { return overdue_copy > answered_copy; }
   };
   struct Stream {
@@ -62,7 +65,8 @@ class Landers {
     bool is_sought = false;
   };
   struct Landing {
-    Request request;  // With the streams that are yet to be tried.
+    Request request;       // With the streams that are yet to be tried.
+    LogId first_stream{};  // Of the grant.
     Instant began_at = Now();
     size_t under_way = 0;  // Copies, as is the next.
     size_t overdue = 0;
@@ -72,6 +76,8 @@ class Landers {
   using LandingPtr = std::shared_ptr<Landing>;
 
   Lander& LanderOf(LogId stream) { return *streams_[stream].lander; }
+  bool GoesByDoor(const Lander& lander, Reach reach) const;
+  const Address& DoorFor(const Landing& landing, LogId stream) const;
   static bool IsBetter(const Lander& lander, const Lander& earlier_choice);
   std::optional<LogId> Choose(LogId log, std::span<const LogId> streams, Reach reach);
   std::optional<LogId> ChooseNext(const Landing& landing);

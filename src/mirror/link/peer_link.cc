@@ -15,6 +15,27 @@ constexpr Duration kDoorInterval = 3s;
 constexpr Duration kLongestMoveWait = 2s;
 constexpr Duration kSilenceWait = 200ms;
 
+std::string_view HostOf(std::string_view address) { return address.substr(0, address.rfind(':')); }
+
+// One of the nodes that a door has named, on another machine if there is any. Empty if none.
+Address SecondDoorBeside(const Location& door) {
+  std::vector<Address> others = door.others;
+  std::erase(others, door.owner);
+  const auto is_beside = [&](const Address& one) { return HostOf(one) == HostOf(door.owner); };
+  if (!std::ranges::all_of(others, is_beside)) std::erase_if(others, is_beside);
+  return others.empty() ? Address{} : others[Random() % others.size()];
+}
+
+// A repeat would only share the first call, and one dead node would pass for a silent peer.
+const Address& PickUnasked(std::span<const Address> known, std::span<const Address> asked) {
+  const size_t start = Random() % known.size();
+  for (size_t step = 0; step < known.size(); ++step) {
+    const Address& address = known[(start + step) % known.size()];
+    if (std::ranges::count(asked, address) == 0) return address;
+  }
+  return known[start];
+}
+
 }  // namespace
 
 std::vector<Address> SomeLinkAddresses(const View& view, NodeId first) {
@@ -104,7 +125,7 @@ Task<Location> PeerLink::Ask(Peer peer, Locate request) {
     const auto unasked = std::ranges::find_if(
         chosen_, [&](const Address& address) { return std::ranges::count(asked, address) == 0; });
     const bool has_one = unasked != chosen_.end();
-    const Address address = has_one ? *unasked : known[Random() % known.size()];
+    const Address address = has_one ? *unasked : PickUnasked(known, asked);
     if (!has_one && std::ranges::count(chosen_, address) == 0) chosen_.push_back(address);
     ask(address);
   };
@@ -187,11 +208,12 @@ Task<PeerLink::Move> PeerLink::AwaitMove(Peer peer, LogId log, Epoch past) {
 
 void PeerLink::ProbeEarly(LogId log) {
   early_probes_.erase(log);
-  if (!door_) return;
-  const Probe probe = ProbeFrom(cluster_, {log, cluster_.settings().id, door_->id, true});
+  if (doors_.empty()) return;
+  const Location& door = doors_.front();
+  const Probe probe = ProbeFrom(cluster_, {log, cluster_.settings().id, door.id, true});
   Task<SinkState> call =
-      cluster_.network().Call(door_->Owner(), probe, {Priority::kCommit, 2 * kSinkIsLate});
-  early_probes_.emplace(log, EarlyProbe{door_->id, Now(), Start(scope_, std::move(call))});
+      cluster_.network().Call(door.Owner(), probe, {Priority::kCommit, 2 * kSinkIsLate});
+  early_probes_.emplace(log, EarlyProbe{door.id, Now(), Start(scope_, std::move(call))});
 }
 
 std::optional<EarlyProbe> PeerLink::TakeEarlyProbe(LogId log) {
@@ -199,24 +221,48 @@ std::optional<EarlyProbe> PeerLink::TakeEarlyProbe(LogId log) {
   return found ? std::optional(found.mapped()) : std::nullopt;
 }
 
-Task<> PeerLink::RefreshDoor(Peer peer) {
-  if (!door_ && !(co_await Try(Find(peer, {}))).ok()) co_return;
-  const Address node = door_ ? door_->owner : last_to_answer_;
+std::optional<Location> PeerLink::door() const {
+  return doors_.empty() ? std::nullopt : std::optional(doors_.front());
+}
+
+Task<Location> PeerLink::TryDoor(Peer peer, Address node, Duration timeout) {
+  Location found = co_await cluster_.network().Call(PeerAt(peer.name, node), Locate{},
+                                                    {Priority::kCommit, timeout});
+  if (IsStranger(peer, found)) Fail(Fault::kRefused, "another cluster answers at {}", node);
+  CheckPeerIdentity(cluster_.settings(), peer, found);
+  found.owner = std::move(node);
+  found.epoch = {};
+  co_return found;
+}
+
+Task<> PeerLink::AddDoor(Peer peer, Address node) {
   if (node.empty()) co_return;
-  const CallOptions as_a_batch{Priority::kCommit, door_ ? kLocateTimeout : contacts_->patience()};
-  auto location =
-      co_await Try(cluster_.network().Call(PeerAt(peer.name, node), Locate{}, as_a_batch));
-  door_.reset();
-  if (!location.ok() || IsStranger(peer, *location)) co_return;
-  CheckPeerIdentity(cluster_.settings(), peer, *location);
-  door_ = {location->name, location->id, location->logs, node};
+  auto door = co_await Try(TryDoor(std::move(peer), std::move(node), contacts_->patience()));
+  if (door.ok()) doors_.push_back(std::move(*door));
+}
+
+Task<> PeerLink::RefreshDoors(Peer peer) {
+  for (size_t place = 0; place < doors_.size();) {
+    auto door = co_await Try(TryDoor(peer, doors_[place].owner, kLocateTimeout));
+    if (door.ok()) {
+      doors_[place++] = std::move(*door);
+    } else {
+      doors_.erase(doors_.begin() + static_cast<ptrdiff_t>(place));
+    }
+  }
+  if (doors_.empty() && (co_await Try(Find(peer, {}))).ok()) {
+    co_await AddDoor(peer, last_to_answer_);
+  }
+  if (doors_.size() == 1 && cluster_.settings().TakesWrites()) {
+    co_await AddDoor(peer, SecondDoorBeside(doors_.front()));
+  }
 }
 
 Task<> PeerLinks::KeepDoors() {
   while (true) {
     Gather<> peers;
     for (const Peer& peer : cluster_.settings().peers) {
-      peers.Add(0, To(peer).RefreshDoor(peer));
+      peers.Add(0, To(peer).RefreshDoors(peer));
     }
     while (co_await peers.Next()) {
     }

@@ -80,8 +80,10 @@ class PeerLink {
   // A node of the peer to which this one has a connection, with epoch 0 and as if it were the
   // owner: it passes probes and batches on. So a log's heir ships at once, where finding the sink
   // and connecting to it would take three more round trips.
-  const std::optional<Location>& door() const { return door_; }
-  Task<> RefreshDoor(Peer peer);
+  std::optional<Location> door() const;
+  // A site that takes writes keeps two, since either may have failed since it was last called.
+  const std::vector<Location>& doors() const { return doors_; }
+  Task<> RefreshDoors(Peer peer);
   // Asks through the door where a log that this node has just claimed stands, so that the round
   // trip overlaps the takeover.
   void ProbeEarly(LogId log);
@@ -109,6 +111,8 @@ class PeerLink {
 
   Task<Location> AskOnlyAt(Peer peer, Address address, LogId log);
   std::vector<Address> AddressesOf(const Peer& peer) const;
+  Task<Location> TryDoor(Peer peer, Address node, Duration timeout);
+  Task<> AddDoor(Peer peer, Address node);
   Task<> AwaitEndOfSilence(const Peer& peer);
   Task<> Knock(Callee node);
   void EndSilence();
@@ -125,7 +129,7 @@ class PeerLink {
   std::vector<Address> chosen_;  // Asked lately, and not seen to fail.
   Instant chosen_at_{};
   Address last_to_answer_;
-  std::optional<Location> door_;
+  std::vector<Location> doors_;
   uint64_t bytes_per_second_ = 0;
   Pace budget_;
   Mutex spending_;

@@ -52,9 +52,8 @@ Task<> BatchSender::Run(Terms terms) {
   HARBOR_CHECK(!running());
   HARBOR_CHECK(0 < terms.next && terms.next <= open_log_.entries.last() + 1);
   terms_.emplace(std::move(terms));
-  // An heir may have no connection to the landers of its predecessor's grant.
-  const bool has_door = terms_->sink_level >= FormatLevel::kContinuity &&
-                        terms_->grant.term == open_log_.state().history.TimesAt(UINT64_MAX).line();
+  // An heir may have no connection to the landers of its predecessor's grant, or of the next.
+  const bool has_door = terms_->sink_level >= FormatLevel::kContinuity && terms_->grant;
   const auto reach = has_door ? Landers::Reach::kOrByDoor : Landers::Reach::kDirectly;
   in_flight_.emplace(cluster_.network(), link_, terms_->sink, peer_, bytes_sent_,
                      *open_log_.context.node, cluster_.view().log_count(),
