@@ -20,3 +20,9 @@ Other models checked the six changes to directed tests, by reading. One found th
 **A wrong guess.** For `SteadyClock`, I first slowed whichever owner asked for the time first. That failed 18 of 40, probably since the other owner then followed the slowed one.
 
 **What follows.** More such tests must remain, so a change to timing needs all of `make test-simulated` before it lands. Running every directed test on many seeds would find them at once, and perhaps more faults of the product. That was not done.
+
+## A limit that few seeds met
+
+`Branches.OneThatIsWrittenUntilItIsFull…` failed once heirs [kept a second door](bugs/cold-heir-has-no-lander.md), which it never uses. Without that change, its longest wait passed 500 ms on 21 of 24 seeds.
+It writes faster than a sink on its tiny disks is paced, and one pause may be a second. Writing more slowly met the limit on 16 of 16 seeds, but so did a planted branch that is never dropped.
+So it now demands 500 ms of the slower load, and of the flood a mean wait under 125 ms and none of a second. That mean is 82 to 99 ms on 16 seeds, and 162 to 189 on eight with the planted fault. **The flood's longest wait has a looser limit than before.**

@@ -363,8 +363,13 @@ Task<Position> SubmitNoise(Node& owner, LogId log, int key, int seed) {
   co_return co_await owner.Find(log)->Submit(std::make_shared<SetNoise>(key, seed)).Get();
 }
 
+struct Waits {
+  Duration mean{};
+  Duration longest{};
+};
+
 // Of a mirror that only overwrites one key, on disks that hold some seconds of its writes.
-Duration LongestWaitOnTinyDisks(bool fills_branch) {
+Waits WaitsOnTinyDisks(bool fills_branch, Duration gap) {
   Plan plan = WithSmallTables();
   plan.options.blocks.disk_reserve = 128 * kKiB;
   plan.engine.buffer_bytes = 64 * kKiB;
@@ -380,20 +385,30 @@ Duration LongestWaitOnTinyDisks(bool fills_branch) {
     drill.RunFor(20ms);
     if (Node* owner = drill.dr().Owner(branch)) std::ignore = set(*owner, branch, key, key);
   }
-  Duration longest{};
-  for (int i = 0; i < 150; ++i) {
-    drill.RunFor(20ms);
+  constexpr int kWrites = 150;
+  Waits waits;
+  for (int i = 0; i < kWrites; ++i) {
+    drill.RunFor(gap);
     const Position last = *set(drill.Owner(drill.primary()), Scenario::kLog, 0, i);
     const Duration began = drill.world().elapsed();
     drill.RunUntil([&] { return drill.Watermark() >= last; }, 10s);
-    longest = std::max(longest, drill.world().elapsed() - began);
+    const Duration wait = drill.world().elapsed() - began;
+    waits.mean += wait / kWrites;
+    waits.longest = std::max(waits.longest, wait);
   }
-  return longest;
+  return waits;
 }
 
 TEST(Branches, OneThatIsWrittenUntilItIsFullDoesNotStallTheMirror) {
-  EXPECT_LT(LongestWaitOnTinyDisks(/*fills_branch=*/false), 500ms);
-  EXPECT_LT(LongestWaitOnTinyDisks(/*fills_branch=*/true), 500ms);
+  for (const bool fills_branch : {false, true}) {
+    SCOPED_TRACE(fills_branch);
+    EXPECT_LT(WaitsOnTinyDisks(fills_branch, 200ms).longest, 500ms);
+    // The sink paces such a flood by the room, for up to a second. A branch that stayed would halve
+    // that pace.
+    const Waits flooded = WaitsOnTinyDisks(fills_branch, 20ms);
+    EXPECT_LT(flooded.mean, 125ms);
+    EXPECT_LT(flooded.longest, 1s);
+  }
 }
 
 Task<Position> OverwriteNoise(Drill& drill, int key, int seed) {
