@@ -28,4 +28,4 @@ Two other ways were weighed, and not built. A timeout that doubles with each sil
 
 On real TCP with 900 ms each way, DR had caught up 18.4 s after a cut of 15 s. Each figure is of one run, and the real ones are from a busy machine. No primary was put back in those.
 
-**What remains** The simulator has no connections, so it flatters the fix. On real TCP with 1.5 s each way, DR had still not caught up when the trial ended after 104 s. By the code, `TlsChannel` dials again after 2 s, so no connection is made over a longer round trip, and such a link is a cut one to Harbor. To go further, that limit, the 1 s for a ping and the 3 s for an acknowledgement would have to grow together. No test keeps this case.
+**What remains** The simulator has no connections, so it flatters the fix. On real TCP with 1.5 s each way, DR had still not caught up when the trial ended after 104 s. By the code, `TlsChannel` dials again after 2 s, so no connection is made over a longer round trip, and such a link is a cut one to Harbor. To go further, that limit, the 1 s for a ping and the 3 s for an acknowledgement would have to grow together. `OpenBug.ALateWitnessIsNotHeardIfARoundTripOutlastsEveryQuestion` is expected to fail at 5 s each way, in the simulator. No test keeps the lower limit of real connections.

@@ -526,6 +526,12 @@ TEST(LostTail, ALateWitnessIsHeardOverAVerySlowLink) {
   EXPECT_TRUE(IsStoppedWithinSomeRoundTrips(1500ms));
 }
 
+// See journal/bugs/slow-link-delays-a-late-witness.md.
+TEST(OpenBug, ALateWitnessIsNotHeardIfARoundTripOutlastsEveryQuestion) {
+  const bool is_stopped = IsStoppedWithinSomeRoundTrips(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stopped), "is_stopped");
+}
+
 TEST(LostTail, APrimaryGivesAnAilingStandbyOnlyASecond) {
   for (const bool is_cut_off : {false, true}) {
     Scenario scenario(QuietPair());
