@@ -166,7 +166,7 @@ def test_a_witness_is_added_to_running_sites(start_pair, ports):
     with contextlib.ExitStack() as stack:
         witness = stack.enter_context(
             pair.harbor.launch(pair.dir / "third.log", "witness", "--dir", folder,
-                               "--listen", address))
+                               "--listen", f"0.0.0.0:{ports.base}"))
         stack.callback(witness.kill)
         wait_until(lambda: is_fenced(pair, "primary") and is_fenced(pair, "dr"), "a pact")
         pair.run("primary", "witness", "set", "--dir", folder)

@@ -34,7 +34,9 @@ class WitnessVerb : public Verb {
     spdlog::set_level(spdlog::level::info);
     spdlog::cfg::load_env_levels();
     const uint16_t port = ParseHostPort(WitnessAddressIn(folder_)).port;
-    const Address bind = listen_.empty() ? JoinAddress("0.0.0.0", port) : ParseAddress(listen_);
+    const HostPort listen = listen_.empty() ? HostPort{"0.0.0.0", port} : ParseHostPort(listen_);
+    if (listen.port == 0) Fail(Fault::kInvalid, "'{}' has port 0", listen_);
+    const Address bind = JoinAddress(ParseListenHost(listen.host), listen.port);
     AsioLoop& loop = MainLoop();
     TlsCredentials credentials(WitnessTlsFiles(folder_));
     TlsNetwork network(loop, credentials);

@@ -28,10 +28,6 @@ uint32_t ParseLogs(std::string_view text) {
   return logs;
 }
 
-std::string ParseListenHost(std::string_view text) {
-  return text == "0.0.0.0" || text == "::" ? std::string(text) : ParseHost(text);
-}
-
 // The error leaves the text out, since someone may have put a password there.
 std::string ParsePasswordHash(std::string_view text) {
   try {

@@ -192,6 +192,10 @@ std::string ParseHost(std::string_view text) {
   return host;
 }
 
+std::string ParseListenHost(std::string_view text) {
+  return text == "0.0.0.0" || text == "::" ? std::string(text) : ParseHost(text);
+}
+
 Address ParseAddress(std::string_view text) {
   const HostPort parts = ParseHostPort(text);
   if (parts.port == 0) Fail(Fault::kInvalid, "'{}' has port 0", text);

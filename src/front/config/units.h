@@ -33,6 +33,8 @@ std::string_view AccessText(Access access);
 std::string ParseName(std::string_view text);
 // A host name or an IP address.
 std::string ParseHost(std::string_view text);
+// The same, or one that stands for all of a machine's addresses.
+std::string ParseListenHost(std::string_view text);
 // "host:port".
 Address ParseAddress(std::string_view text);
 
