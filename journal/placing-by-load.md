@@ -123,6 +123,8 @@ What to try next, in this order. No threshold was changed, since one run cannot 
 3. Replay this run's stolen time through the keeper in a unit test, and count moves. On the promoted site it rose with a host's own load, from 1 to 20% on host 20. The design assumes that it does not, and so may chase its own moves.
 4. Run the same load with the map fixed after its first seconds. Only that shows whether later moves gain anything.
 
+The first found [a fault in the server's redirects](bugs/redirects-take-a-round-trip-each.md). The last two were tried in a model, which [changed the keeper](keeper-on-noisy-hosts.md).
+
 ## Hedges
 
 | Change | By itself |

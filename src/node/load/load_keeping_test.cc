@@ -73,7 +73,7 @@ class LoadKeeping : public testing::Test {
         view_.Merge({std::string(kLoadMapKey), PackMeta(map), ++revision_});
         ++writes_;
       }
-      moves += CarryOut();
+      if (logs_can_move_) moves += CarryOut();
     }
     return moves;
   }
@@ -94,6 +94,7 @@ class LoadKeeping : public testing::Test {
   uint32_t overhead_ = 100;
   uint64_t data_bytes_ = kMiB;
   size_t writes_ = 0;
+  bool logs_can_move_ = true;
 
  private:
   LoadSurvey survey_;
@@ -129,6 +130,23 @@ TEST_F(LoadKeeping, AnOverloadedNodeIsRelievedWithinSecondsAndOnlyOnce) {
   EXPECT_GT(Run(8s), 0);
   EXPECT_NE(view_.OwnerOf(LogId{0}).node, view_.OwnerOf(LogId{4}).node);
   EXPECT_EQ(Run(1h), 0);
+}
+
+TEST_F(LoadKeeping, WeightsStayWhileTheirMovesAreUnderWayButNotForEver) {
+  rates_.fill(2000);
+  Run(1min);
+  logs_can_move_ = false;
+  Heat(LogId{0}, 40'000, 2000);
+  for (int round = 0; PlanMoves(view_, true).empty(); ++round) {
+    ASSERT_LT(round, 10);
+    Run(kRound);
+  }
+  const std::vector<uint32_t> weights = LoadMapOf(view_).weights;
+  Heat(LogId{1}, 60'000, 2000);
+  Run(8s);
+  EXPECT_EQ(LoadMapOf(view_).weights, weights);
+  Run(kRound);
+  EXPECT_NE(LoadMapOf(view_).weights, weights);
 }
 
 TEST_F(LoadKeeping, ASlowMachineGetsLess) {

@@ -11,9 +11,11 @@ namespace {
 // In samples. Stolen time comes in spells, and moves cannot follow those.
 constexpr int kLoadSpan = 4;
 constexpr int kSpeedSpan = 16;
-// But a machine that has no time left is building a queue, and its latest reading counts most.
+// But a machine that has no time left in two readings is building a queue, and the better of them
+// counts in full. One alone is often a spike that has passed before a log can move.
 constexpr uint32_t kNoTimeLeftPercent = 88;
-constexpr double kStarvedShare = 0.7;
+// A machine that asks for less says little of how it would be served under load.
+constexpr uint32_t kLeastAskedPercent = 50;
 // With what is stolen. A node whose loop stays so busy falls behind its clients.
 constexpr uint32_t kSpentLoopPercent = 95;
 // A machine that falls behind while most others do not is slower than it measures, whatever the
@@ -44,6 +46,13 @@ constexpr double kCostOfCoding = 1.25;
 constexpr double kLeastTellingUse = 0.05;
 
 double Seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
+
+// In percent.
+double StolenOf(const CpuPower& power) { return std::min<uint32_t>(power.stolen_percent, 100); }
+double AskedOf(const CpuPower& power) { return StolenOf(power) + power.busy_percent; }
+double DeniedOf(const CpuPower& power) {
+  return 100 * StolenOf(power) / std::max<double>(AskedOf(power), kLeastAskedPercent);
+}
 
 template <class T>
 T InSteps(double measured, T published) {
@@ -85,9 +94,9 @@ std::vector<uint32_t> WeightsOf(const std::vector<uint64_t>& work, std::vector<u
 
 }  // namespace
 
-void LoadSurvey::Mean::Add(double sample, int span, double least_share) {
+void LoadSurvey::Mean::Add(double sample, int span) {
   samples = std::min(samples + 1, span);
-  value += (sample - value) * std::max(1.0 / samples, least_share);
+  value += (sample - value) / samples;
 }
 
 void LoadSurvey::Note(NodeId id, const LoadReading& reading, Instant now) {
@@ -99,12 +108,17 @@ void LoadSurvey::Note(NodeId id, const LoadReading& reading, Instant now) {
     node.cpu.Add(Seconds((reading.cpu_us - node.last.cpu_us) * 1us) / Seconds(now - node.at),
                  kLoadSpan);
     node.machine_cpu.Add(1e-5 * reading.power.busy_percent * reading.power.millicores, kLoadSpan);
-    const uint32_t stolen = std::min<uint32_t>(reading.power.stolen_percent, 100);
-    const bool is_spent = stolen + reading.power.loop_percent >= kSpentLoopPercent;
+    const bool is_spent = StolenOf(reading.power) + reading.power.loop_percent >= kSpentLoopPercent;
     node.spent_readings = is_spent ? node.spent_readings + 1 : 0;
     const bool is_starved =
-        stolen > node.stolen.value && stolen + reading.power.busy_percent >= kNoTimeLeftPercent;
-    node.stolen.Add(stolen, kSpeedSpan, is_starved ? kStarvedShare : 0);
+        std::min(AskedOf(reading.power), AskedOf(node.last.power)) >= kNoTimeLeftPercent;
+    const auto note = [&](Mean& mean, double (*figure)(const CpuPower&)) {
+      mean.Add(figure(reading.power), kSpeedSpan);
+      if (!is_starved) return;
+      mean.value = std::max(mean.value, std::min(figure(reading.power), figure(node.last.power)));
+    };
+    note(node.stolen, StolenOf);
+    note(node.denied, DeniedOf);
   }
   node.last = reading;
   node.at = now;
@@ -153,7 +167,7 @@ LoadSurvey::Machines LoadSurvey::Summarize(const View& view) const {
     if (member == nullptr || member->duty == Duty::kEvicted) continue;
     Machine& machine = machines[node.last.machine];
     machine.millicores = node.last.power.millicores;
-    machine.speed.Add(node.speed.value * node.standing * (1 - node.stolen.value / 100), INT_MAX);
+    machine.speed.Add(node.speed.value * node.standing * (1 - node.denied.value / 100), INT_MAX);
     if (!member->Alive()) continue;
     if (node.stolen.samples >= kSamplesForNoise) machine.stolen.Add(node.stolen.value, INT_MAX);
     machine.cpu.Add(node.machine_cpu.value, INT_MAX);

@@ -22,7 +22,7 @@ class LoadSurvey {
  private:
   // A mean in which old samples fade.
   struct Mean {
-    void Add(double sample, int span, double least_share = 0);
+    void Add(double sample, int span);
     double value = 0;
     int samples = 0;
   };
@@ -31,6 +31,9 @@ class LoadSurvey {
     Instant at{};
     Mean speed;
     Mean stolen;
+    // The same, in percent of the time that its machine asked for. Nothing is stolen from an idle
+    // core, so by `stolen` a machine would seem quicker for having given its logs away.
+    Mean denied;
     Mean cpu;
     Mean machine_cpu;
     int spent_readings = 0;  // In a row, in which its loop had no time left.

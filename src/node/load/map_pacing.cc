@@ -1,6 +1,7 @@
 #include "node/load/map_pacing.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace harbor {
 namespace {
@@ -14,6 +15,13 @@ constexpr Duration kLastingIfUrgent = 2s;
 constexpr uint64_t kDataWarmedInASecond = 2000 * kMiB;
 constexpr Duration kShortestRest = 8s;
 constexpr Duration kLongestRest = 15min;
+// Where a queue grows, the rests are so many times shorter, and count only from earlier queues.
+constexpr int kHasteOfQueues = 4;
+// If no move has been urgent for so long, the earlier ones helped, and did not chase the load.
+constexpr Duration kEndOfTrouble = 30s;
+// An owner keeps to the heir that it has begun to prepare. If the plan changed meanwhile, that heir
+// might pass the log on at once. But a log that cannot move must not hold up the map for long.
+constexpr Duration kLongestWaitForMoves = 10s;
 // Between changes that move nothing. Every node reads each.
 constexpr Duration kQuietGap = 1min;
 constexpr Duration kDemandGap = 10s;
@@ -60,6 +68,9 @@ LoadMap MapPacing::Choose(const View& view, const LoadMap& published, const Load
   CopyFigure(&NodeCores::noise, fresh, next);
   adopt(next, noise_at_, kNoiseGap);
 
+  if (!HasPassed(kLongestWaitForMoves, rest_.since, now) && !PlanMoves(view, true).empty()) {
+    return map;
+  }
   next = map;
   next.weights = fresh.weights;
   CopyFigure(&NodeCores::speed, fresh, next);
@@ -86,17 +97,26 @@ bool MapPacing::MayReweigh(const Forecast& forecast, bool takes_writes,
   }
   const bool is_urgent = forecast.relieved_percent > Forecast::kMostPercent;
   const bool is_queueing = takes_writes && forecast.relieved_percent > 100;
-  const Duration rest = is_queueing ? rest_ / 4 : rest_;
+  if (is_urgent && HasPassed(kEndOfTrouble, std::exchange(urgent_at_, now), now)) queue_rest_ = {};
+  const bool has_rested =
+      is_queueing ? HasPassed(queue_rest_.length / kHasteOfQueues, queue_rest_.since, now)
+                  : HasPassed(rest_.length, rest_.since, now);
   const Duration lasting = (is_queueing ? 0s
                             : is_urgent ? kLastingIfUrgent
                                         : kLasting) +
                            1s * static_cast<int64_t>(largest / kDataWarmedInASecond);
-  if (!HasPassed(lasting, wanted_since_, now) || !HasPassed(rest, moved_at_, now)) return false;
-  const bool has_been_calm = HasPassed(kLongestRest + 2 * rest_, moved_at_, now);
-  rest_ = has_been_calm ? kShortestRest : std::min(4 * rest_, kLongestRest);
-  moved_at_ = reweighed_at_ = now;
+  if (!HasPassed(lasting, wanted_since_, now) || !has_rested) return false;
+  rest_.Begin(now);
+  if (is_queueing) queue_rest_.Begin(now);
+  reweighed_at_ = now;
   wanted_since_.reset();
   return true;
+}
+
+void MapPacing::Rest::Begin(Instant now) {
+  const bool has_been_calm = HasPassed(kLongestRest + 2 * length, since, now);
+  length = has_been_calm ? kShortestRest : std::min(4 * length, kLongestRest);
+  since = now;
 }
 
 }  // namespace harbor
