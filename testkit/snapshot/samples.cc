@@ -2,6 +2,8 @@
 // that has been released must stay as it is, so give a new form a new one.
 
 #include "cluster/members/records/record_check.h"
+#include "core/cipher/keyring.h"
+#include "core/erasure/overlap.h"
 #include "core/erasure/table_layout.h"
 #include "core/system/frames.h"
 #include "log/format/directory_format.h"
@@ -27,6 +29,19 @@ void ShowBlocks() {
   for (size_t i = kWide.k - 1; i < kWide.width(); ++i) {
     Show(fmt::format("block {}", i), blocks[i]);
   }
+  Show("block-that-overlaps", EncodeOverlapping(kWide, stripe, "abcdefghij", 2, 3).back());
+}
+
+void ShowEncrypted() {
+  const CipherKey key = CipherKey::FromText(std::string(64, 'a'), "the sample", 3);
+  Keyring ring([&key] { return DataKeys{.live = {{key.id(), key}}}; },
+               [] { return Bytes(kSaltBytes, 's'); });
+  ring.Reload();
+  ring.Use(key.id());
+  Show("encrypted-payload", ring.Seal("abcdefghij"));
+  Bytes table = "abcdefghij";
+  ring.BeginTable()->cipher.Apply(4099, table);
+  Show("encrypted-table", table);
 }
 
 void ShowTables() {
@@ -119,6 +134,7 @@ void ShowFrames() {
 int main() {
   fmt::print("ceiling = {}\n", Raw(harbor::BuildCeiling()));
   harbor::ShowBlocks();
+  harbor::ShowEncrypted();
   harbor::ShowTables();
   harbor::ShowFiles();
   harbor::ShowSealedExtents();
