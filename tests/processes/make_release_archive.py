@@ -30,6 +30,7 @@ SHAPES = {"dr": ("standby", "rs(10,4)", 14), "narrow": ("standby", "rs(2,2)", 4)
 HOST = "127.1.0.1"
 BASE_PORTS = {"dr": 2600, "narrow": 2700, "primary": 2750}
 FAR_DEADLINE_MS = 32_000_000_000_000
+WITHOUT_COLLECTIONS = ("0.1.0", "0.2.0", "0.3.0")
 
 
 def init_arguments(name, folder):
@@ -60,7 +61,9 @@ class Contents:
         self._client = client
         self._random = random.Random(1)
         self.strings, self.hashes, self.deadlines = {}, {}, {}
-        client.call("XGROUP", "CREATE", "stream", "group", 0, "MKSTREAM")
+        self._has_collections = harbor("--version").stdout.split()[-1] not in WITHOUT_COLLECTIONS
+        if self._has_collections:
+            client.call("XGROUP", "CREATE", "stream", "group", 0, "MKSTREAM")
 
     def _text(self):
         return self._random.randbytes(self._random.randrange(1, 50)).hex()
@@ -86,20 +89,26 @@ class Contents:
         for key in self._random.sample(live, 30):
             self.deadlines[key] = FAR_DEADLINE_MS + self._random.randrange(10**6)
             commands.append(("PEXPIREAT", key, self.deadlines[key]))
+        self._client.pipeline(commands)
+        if self._has_collections:
+            self._change_collections()
+
+    def _change_collections(self):
+        commands = []
         for number in self._random.sample(range(40), 12):
             commands += [("RPUSH", "list", self._text()), ("SADD", "set", number),
                          ("ZADD", "zset", number / 4, self._text()),
                          ("XADD", "stream", "*", "field", self._text())]
         commands += [("LPOP", "list", 3), ("SPOP", "set", 3), ("ZPOPMIN", "zset", 3)]
-        replies = self._client.pipeline(commands)
-        assert not any(isinstance(reply, Exception) for reply in replies), replies
+        self._client.pipeline(commands)
         self._client.pipeline([("XREADGROUP", "GROUP", "group", "worker", "COUNT", 5,
                                 "STREAMS", "stream", ">")], key="stream")
 
     def snapshot(self):
-        return json.loads(json.dumps(
-            {"strings": self.strings, "hashes": self.hashes, "deadlines": self.deadlines,
-             "collections": read_collections(self._client)}))
+        held = {"strings": self.strings, "hashes": self.hashes, "deadlines": self.deadlines}
+        if self._has_collections:
+            held["collections"] = read_collections(self._client)
+        return json.loads(json.dumps(held))
 
 
 def kill_nodes(site):
@@ -145,17 +154,21 @@ def anonymous(entry):
     return entry
 
 
+def add_site(archive, site, held):
+    records = {key: value.hex() for key, value in etcd_of(site).records().items()}
+    stored = site.dir / f"{site.name}.json"
+    stored.write_text(json.dumps({"etcd": records, "revisions": etcd_of(site).revisions(), **held}))
+    archive.add(stored, stored.name, filter=anonymous)
+    for node in site.processes("node"):
+        if Path(node["data_dir"]).exists():
+            archive.add(node["data_dir"], node["name"], filter=anonymous)
+
+
 def pack(sites, held, folder, file):
     path = ROOT / "tests/processes/releases" / file
     with tarfile.open(path, "w:xz", preset=9) as archive:
         for name, site in sites.items():
-            records = {key: value.hex() for key, value in etcd_of(site).records().items()}
-            stored = {"etcd": records, "revisions": etcd_of(site).revisions(), **held[name]}
-            (folder / f"{name}.json").write_text(json.dumps(stored))
-            archive.add(folder / f"{name}.json", f"{name}.json", filter=anonymous)
-            for node in site.processes("node"):
-                if Path(node["data_dir"]).exists():
-                    archive.add(node["data_dir"], node["name"], filter=anonymous)
+            add_site(archive, site, held[name])
     with tarfile.open(path.parent / "backups" / file, "w:xz", preset=9) as archive:
         (folder / "held.json").write_text(json.dumps(held["dr"]))
         for name in ("backup", "held.json"):

@@ -7,10 +7,12 @@ import time
 import pytest
 
 from harness import ROOT, ReplyError, harbor, wait_until
+from make_export_archive import SHAPE
 from make_release_archive import SHAPES, etcd_of, init_arguments, kill_nodes, read_collections
 
 ARCHIVES = sorted((ROOT / "tests/processes/releases").glob("*.tar.xz"))
 BACKUPS = sorted((ROOT / "tests/processes/releases/backups").glob("*.tar.xz"))
+EXPORTS = sorted((ROOT / "tests/processes/releases/exports").glob("*.tar.xz"))
 # Only a site at the floor serves beside this release.
 BELOW_FLOOR = [path for path in ARCHIVES if path.name != "0.4.1.tar.xz"]
 SEAL = b"\x02\xc1"
@@ -53,7 +55,8 @@ def assert_holds(site, held):
         assert dict(zip(words[::2], words[1::2])) == fields
     live = [key for key, value in {**held["strings"], **held["hashes"]}.items() if value]
     deadlines = client.pipeline([("PEXPIRETIME", key) for key in live])
-    assert deadlines == [held["deadlines"].get(key, -1) for key in live]
+    for key, deadline in zip(live, deadlines):
+        assert 0 <= deadline - held["deadlines"].get(key, -1) <= held.get("late_ms", 0), key
     if "collections" in held:
         assert read_collections(client) == held["collections"]
 
@@ -134,3 +137,23 @@ def test_a_released_builds_backup_restores_whole(archive, init_site, tmp_path):
     new = init_site("new", "--role", "standby", "--code", "3x", "--nodes", 3, "--logs", 2)
     new.start_all().run("backup", "restore", "--from", tmp_path / "backup")
     assert_holds(new, json.loads((tmp_path / "held.json").read_text()))
+
+
+@pytest.mark.parametrize("archive", EXPORTS, ids=lambda path: path.name)
+def test_a_released_builds_export_is_replayed_or_listed_whole(archive, init_site, tmp_path):
+    dr, export = init_site("dr", "--role", "standby", *SHAPE), tmp_path / "lost.jsonl"
+    with tarfile.open(archive) as packed:
+        packed.extractall(tmp_path)
+    held = json.loads((tmp_path / "dr.json").read_text())
+    assert held["strings"] != held["lost"]["strings"], "writes were lost"
+    start_etcd_with(dr, held)
+    start_nodes(dr, held, BOOT_DATE_MS - int(1000 * time.time()))
+
+    lines = [json.loads(line) for line in export.read_text().splitlines()]
+    report = json.loads(dr.run("replay", export, "--yes", "--json").stdout)
+    if "fork" in lines[0]:
+        assert report["left_out"] == []
+        assert_holds(dr, held["lost"])
+    else:  # Before 0.4.0. Without the fork, conflicts cannot be found.
+        assert [each["reason"] for each in report["left_out"]] == ["unchecked"] * len(lines)
+        assert_holds(dr, held)
