@@ -107,8 +107,8 @@ class Trial:
                     noise.enter_context(slowed([node["pid"]], stolen(node["name"], share)))
             found = self.bench(
                 "--rate", options.rate * options.logs, "--seconds", options.seconds, "--by-node",
-                "--burst-ms", 5, "--txn-percent", TXN_PERCENT, "--read-percent", 10,
-                "--accounts", accounts, "--first-account", turn * accounts)
+                "--burst-ms", 5, "--txn-percent", TXN_PERCENT, "--accounts", accounts,
+                "--first-account", turn * accounts, "--read-percent", options.read_percent)
         if found["wrong"] or found["acknowledged"] != found["offered"]:
             raise RuntimeError(f"not every write got its right answer: {found}")
         cpu, sent = self.cpu_seconds() - cpu, packets() - sent
@@ -119,9 +119,9 @@ class Trial:
             count = sum(one["count"] for one in times)
             means.append(f"{stage} {sum(one['ms'] for one in times) / max(count, 1):.0f} ms "
                          f"x {count / options.seconds:.0f}/s")
-        write, read = found["write_ms"], found["read_ms"]
-        return (f"{part:<8} write {write['p50']:.0f}; {write['p99']:.0f}  "
-                f"read {read['p50']:.0f}; {read['p99']:.0f}  "
+        latencies = "".join(f"{kind} {ms['p50']:.0f}; {ms['p99']:.0f}  "
+                            for kind in ("write", "read") if (ms := found.get(f"{kind}_ms")))
+        return (f"{part:<8} {latencies}"
                 f"{1e6 * cpu / found['offered']:.0f} µs  {sent / found['offered']:.2f} packets  "
                 + ", ".join(means))
 
@@ -136,6 +136,7 @@ def main() -> None:
     add("--dir", help="for the nodes' data; /dev/shm takes a shared disk out of the figures")
     add("--logs", type=int, default=4)
     add("--rate", type=int, default=5000, help="for each log")
+    add("--read-percent", type=int, default=10, help="reads for each hundred writes")
     add("--seconds", type=int, default=10, help="of each part")
     add("--accounts", type=int, default=1_500_000)
     add("--delay-ms", type=float, default=2, help="the least that a packet takes")
