@@ -63,3 +63,9 @@ Three things were found on the way, all before any run.
 - A seed that only fails would have stopped its line for ever. It counts only while the peer takes its pieces.
 
 The fifth is a guess, and no long seed was timed. Reading takes no time in the simulator, so only a unit test has a quick seed.
+
+## The monitor of trims
+
+The simulator's monitor excused every trim of a log numbered 4 or more whose peer was empty. It now wants evidence of a wait: the log's owner asked twice about the same log ahead of it, first at least a minute before.
+Seeds 1 to 300 pass. With a planted trim that does not wait, the monitor fails `SeedsInLine.OneThatHasOnlyBegunToWaitKeepsItsEntries`.
+It is still a little looser than the guarantee. The question names no asker, so it counts for all of that node's logs further down the line, and the evidence is never forgotten.

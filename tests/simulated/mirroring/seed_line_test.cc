@@ -84,6 +84,12 @@ TEST_F(SeedsInLine, ThoseThatWaitTrimAndAreThenSeededWhole) {
   ExpectAllSeeded();
 }
 
+// A former owner's first piece may still be on its way.
+TEST_F(SeedsInLine, OneThatHasOnlyBegunToWaitKeepsItsEntries) {
+  EXPECT_FALSE(TrimsWhatIsWritten(kSecond));
+  ExpectAllSeeded();
+}
+
 TEST_F(SeedsInLine, TheLineOutlastsItsOwners) {
   for (const LogId log : {kFirst, kSecond}) {
     scenario_.RunFor(30s);
