@@ -43,3 +43,7 @@ I also suspected that kills often begin a new line. The traces that I read showe
 **Cost** One more idle connection for each node of a primary, and a call on it every 3 s. An heir's first four round trips of batches cross the link twice.
 
 **Left** A new line still needs three commits of DR's owner. A second lander that moved is noticed only within 10 s, so losing the first then costs a trip to the sink: 184 ms at worst in the sweep. A silent first lander costs a busy node its hedge's delay and a trip, up to 187 there.
+
+**Another cause** In a later tenth, without this fix, kills cost 87 and 99 ms, but the loss of a DR machine 345. It had one of the three landers, whose heir opened 380 ms later. Another lander's host had 38 to 50% of its CPU stolen just then.
+That one's commits took 43 ms in the mean over those ten seconds, for 7 before, and it was moved 6 s after the loss. So a log with those two streams had only a slow lander, by my reading of the logs and stages; the grants were not recorded.
+This fix does not help there. A third stream in each grant, or moving a lander off a noisy host sooner, might. Neither was tried.
