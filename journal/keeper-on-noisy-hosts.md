@@ -5,7 +5,7 @@ Stolen time rose with a host's own load, which the design had assumed that it do
 
 ## The model
 
-The runs' readings were not at hand, so `noisy_site_test.cc` runs the real survey, pacing and planner on hosts that are drawn to resemble them. There are 17, with 40 logs. The median host loses about 9% of its time, and spells last about half a minute.
+`noisy_site_test.cc` runs the real survey, pacing and planner on hosts that are drawn to resemble them. There are 17, with 40 logs. The median host loses about 9% of its time, and spells last about half a minute.
 A host that falls behind is still a tenth idle. A move takes 2 to 6 s, and puts its log 0.8 s behind. **There is no shunning, no lander and no failure, and none of the changes below has run where time is really stolen.**
 
 A site is a standby for 140 s, and then promoted. Seven minutes later one host is starved. A *late* round is one of 2 s in which one log was over a second behind. The figures are means of 100 sites.
@@ -42,6 +42,21 @@ Only the second table comes near the tenth's number of moves. In both, moves do 
    A load that flees the moves is still chased at most 16 times an hour. One that waits half a minute before each flight is followed each time.
 4. **Weights and speeds stay while the last map's moves are under way,** for up to 10 s. See below.
 
+## With recorded stolen time
+
+Afterwards, a later tenth gave 220 s of readings from 18 hosts of a standby. They replaced the drawn ones, with shifted starts. They vary more than the model's, and seem hardly to follow a host's own work: one host was 10% busy, with 55% stolen.
+So these figures take stolen time as recorded, whatever the work. **The gains are smaller, and change 1 is not borne out.**
+
+| First 40 s: moves; late. Next 380 s. Starved, s | One keeper | A new one every 76 s |
+| --- | --- | --- |
+| The map fixed | 0; 36. 0; 225. 32 | 0.2; 25. 0; 253. 31 |
+| Before | 5.5; 14. 8.4; 242. 29 | 4.3; 12. 35; 133. 20 |
+| Without change 1 | 4.9; 13. 13; 190. 19 | 3.9; 12. 35; 100. 14 |
+| All four | 6.5; 12. 14; 209. 26 | 4.9; 11. 47; 95. 8 |
+
+Where the recorded time was scaled with the work, the site lacked cores, and no variant differed clearly from another. So change 1 costs up to a third more moves on these hosts, for no clear gain, and it gains much on the drawn ones.
+It is kept for now. Without it, one case of `AHostThatIsNewlyStarved...` takes 10.1 s against a limit of 10. Applying it only to starved hosts made more moves than either. A run on separate machines should decide.
+
 ## Logs that move twice, and refused writes
 
 `bench/promoted.py --rate 190000` is above what its seven cores can do, so a handoff takes 2 to 7 s. In four runs of five the keeper published a second map 2 s after the first, before those moves had ended. Owners keep to the heir that they have begun to prepare, and several heirs passed their logs on at once.
@@ -49,6 +64,15 @@ Only the second table comes near the tenth's number of moves. In both, moves do 
 One such run had 11,800 writes refused, and no error but `MOVED`. A trace of the client showed that they belonged to two logs, each of which came back to its owner within 50 ms of leaving.
 The owner redirected the first writes of a pipeline meanwhile, and ran the later ones once it had the log again. A cluster library would send the first again. `harbor bench` must keep a log's writes in order to check them, so it counts them as refused.
 No write was lost or wrongly answered. The 6,412 of [the earlier run](placing-by-load.md#a-node-that-falls-behind) fit this too, but that run left no trace.
+A later tenth had 1,425 refused. Its record puts them all in one log, in the quarter of a second for which that log was away.
+
+| At 190,000 a second, not all in turns | Before both | With the fix of redirects | And the keeper's changes |
+| --- | --- | --- | --- |
+| Moves after the promotion; of those, within 3 s of that log's last | 15; 3, 27; 6, 6; 0 | 21; 6, 18; 1 | 20; 0, 11; 0, 35; 7 |
+| Write p99 after 10 s, s | 10.5, 16.1, 10.6 | 12.6, 8.1 | 10.0, 8.8, 13.4 |
+
+**These show no gain in latency,** since that site has no room. All seven repeats of the last run came after a shunned node returned and became the keeper, which then knew of no moves to wait for. So logs can still bounce.
+In the third run of the first column the slow node was marked down, and 10,272 writes had unknown outcomes.
 
 ## What failed, or was left out
 
@@ -65,4 +89,5 @@ No write was lost or wrongly answered. The 6,412 of [the earlier run](placing-by
 
 - **The rests are the whole site's.** With ten times the hosts some host is always in trouble, so they grow to minutes. An earlier form of the model with changes 1 and 3 still had worst delays of 12 to 33 s at that size, against 22 to 40. Only shunning is quicker there. A rest for each machine is the next step.
 - The pacing is still only in the keeper's memory, and new keepers cause most moves in the second table.
+- A forecast lags a load that has just begun. In the later tenth it said 53% for a site whose busiest host had 5% left, and relieved that host after 8 s.
 - On a connection that several logs share, redirects wait behind the other logs' replies. On a saturated node, 17,000 took 6 s even after [their fix](bugs/redirects-take-a-round-trip-each.md).

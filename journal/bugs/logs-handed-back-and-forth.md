@@ -22,6 +22,6 @@ The model had the rule for machines alone. The code applies it to nodes too, so 
 
 **Test** `PlacingByLoad.MovesThatEndOutOfOrderSeldomMoveALogTwice`. Before, 137 of 1,584 moves were repeats, and now 12 of 1,346 are. The fix has not run on separate machines.
 
-**Left** Nodes still do not see moves that are under way, so a log can move twice, above all if the map changes meanwhile. To end that, an owner would have to record its heir in etcd.
+**Left** Nodes still do not see moves that are under way, so a log can move twice, above all if the map changes meanwhile. A keeper [now waits for its own moves](../keeper-on-noisy-hosts.md), but a new keeper does not. To end that, an owner would have to record its heir in etcd.
 
 **Cost** A chain of moves takes a turn for each link, and a log that cannot move holds up the moves that count on it.
