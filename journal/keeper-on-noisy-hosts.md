@@ -74,6 +74,15 @@ A later tenth had 1,425 refused. Its record puts them all in one log, in the qua
 **These show no gain in latency,** since that site has no room. All seven repeats of the last run came after a shunned node returned and became the keeper, which then knew of no moves to wait for. So logs can still bounce.
 In the third run of the first column the slow node was marked down, and 10,272 writes had unknown outcomes.
 
+## Heirs that seemed slow
+
+That later tenth had the fix of redirects, and none of the changes above. Its promoted site had a write p99 of 5.5 s over the whole of one load, and 0.7 s over the next. No write was refused, and p99 grew by at most 1.4 s from one second to the next.
+In the first, a map moved three logs in second 7. Their heirs were then about 80% busy with a tenth stolen, and caught up: p99 fell from 1.7 to 0.7 s. But in second 15 the next map took a log from each of the three, and a third map followed 2 s later, which said 237%.
+Little was stolen from those heirs at first, so it fits that they counted as falling behind, which costs a fifth of a machine's speed at each reading. That is an inference, since the keeper's readings are not recorded. One other host had 45% stolen, and did need relief.
+
+So **a node that has gained a log has five readings to catch up** before that counts. Stolen time still counts at once. A new keeper gives every owner the same time.
+In `AnHeirHasTimeToCatchUpBeforeItCountsAsSlow` an heir gave a log away within 10 s, and now does so only later, if it is still behind. The tables above were made before this, and it has not been measured on real processes.
+
 ## What failed, or was left out
 
 - **Remembering stolen time longer on a host that had shed logs.** It saved a tenth to a quarter of the late rounds, and needs more state than change 1.
@@ -83,7 +92,7 @@ In the third run of the first column the slow node was marked down, and 10,272 w
 - **A new keeper that keeps the published speeds for eight readings** saved a fifth of the moves in the second table. It would delay a new site's first placement too, so it was left out.
 - **Calling a move off if its heir would pass the log on.** Preparing an heir retires the log's grant for good, so that needs a way back first.
 
-**Wrong guess:** that the keeper moved too much, and should rest longer. Its long rests cost far more than its moves.
+**Wrong guess:** that the keeper should rest longer. In the model its long rests cost more than its moves. But the model's moves are cheap: on the promoted site each cost its log 1.5 to 2.5 s.
 
 ## Left
 

@@ -172,6 +172,17 @@ TEST_F(LoadKeeping, ANodeThatFallsBehindForNoKnownCauseShedsALogAndIsSeldomTried
   EXPECT_LE(Run(1h), 24);
 }
 
+TEST_F(LoadKeeping, AnHeirHasTimeToCatchUpBeforeItCountsAsSlow) {
+  rates_.fill(15'000);
+  Run(1min);
+  const LogId log{0};
+  view_.members.at(view_.OwnerOf(log).node).up = false;
+  CarryOut();
+  most_writes_[view_.OwnerOf(log).node] = 40'000;
+  EXPECT_EQ(Run(10s), 0);
+  EXPECT_GT(Run(10s), 0);
+}
+
 TEST_F(LoadKeeping, NodesThatAllFallBehindKeepTheirLogs) {
   rates_.fill(15'000);
   Run(1min);

@@ -18,6 +18,8 @@ constexpr uint32_t kNoTimeLeftPercent = 88;
 constexpr uint32_t kLeastAskedPercent = 50;
 // With what is stolen. A node whose loop stays so busy falls behind its clients.
 constexpr uint32_t kSpentLoopPercent = 95;
+// But an heir has a cold cache and the move's backlog. To count that would move its logs again.
+constexpr int kReadingsToCatchUp = 5;
 // A machine that falls behind while most others do not is slower than it measures, whatever the
 // cause. Unless it has so many times the mean machine's work, and would take that along.
 constexpr double kWorkThatExplains = 1.75;
@@ -109,7 +111,8 @@ void LoadSurvey::Note(NodeId id, const LoadReading& reading, Instant now) {
                  kLoadSpan);
     node.machine_cpu.Add(1e-5 * reading.power.busy_percent * reading.power.millicores, kLoadSpan);
     const bool is_spent = StolenOf(reading.power) + reading.power.loop_percent >= kSpentLoopPercent;
-    node.spent_readings = is_spent ? node.spent_readings + 1 : 0;
+    if (reading.logs.size() > node.last.logs.size()) node.spent_readings = -kReadingsToCatchUp;
+    node.spent_readings = is_spent ? node.spent_readings + 1 : std::min(node.spent_readings + 1, 0);
     const bool is_starved =
         std::min(AskedOf(reading.power), AskedOf(node.last.power)) >= kNoTimeLeftPercent;
     const auto note = [&](Mean& mean, double (*figure)(const CpuPower&)) {

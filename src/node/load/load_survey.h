@@ -36,8 +36,9 @@ class LoadSurvey {
     Mean denied;
     Mean cpu;
     Mean machine_cpu;
-    int spent_readings = 0;  // In a row, in which its loop had no time left.
-    double standing = 1;     // Of its measured speed. Falling behind lowers it for some minutes.
+    // In a row, in which its loop had no time left. It counts from below 0 after gaining a log.
+    int spent_readings = 0;
+    double standing = 1;  // Of its measured speed. Falling behind lowers it for some minutes.
 
     bool FallsBehind() const { return spent_readings >= 2; }
   };
