@@ -430,3 +430,32 @@ def test_a_rewrite_drops_deleted_rows_that_a_verify_has_seen(start_pair):
     pair.run("primary", "keys", "rewrite")
     wait_until(lambda: not tables() & earlier, "the replaced tables to go")
     assert sum(table.stat().st_size for table in tables()) < 500_000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/going-back-stores-erased-names-again.md")
+def test_a_rejoin_stores_no_erased_name_under_the_new_key(start_pair):
+    pair = start_pair(encrypt=True, logs=1, **SMALL_PAIR)
+    client = pair.client("primary")
+    keys = [secrets.token_bytes(10_000) for _ in range(100)]
+    client.pipeline([("SET", key, 1) for key in keys])
+    pair.run("primary", "checkpoint")
+    client.pipeline([("DEL", key) for key in keys])
+    pair.wait_mirrored()
+
+    def tables():
+        return set(pair.dir.glob("primary-[0-9]*/blocks/**/*.table"))
+
+    pair.link("--cut")
+    client.call("SET", "unshipped", 1)
+    for verb in ("rewrite", "rotate", "rewrite"):
+        pair.run("primary", "keys", verb)
+    earlier = tables()
+    pair.run("dr", "promote", "--yes", "--force")
+    pair.link("--heal")
+    pair.run("primary", "rejoin", "--from", "dr", "--export", pair.dir / "lost.jsonl")
+    pair.wait_mirrored("dr", "primary")
+    # Its snapshot keeps compaction from replacing the new table before that is measured.
+    pair.run("dr", "verify", "--peer", "primary")
+    pair.run("primary", "checkpoint")
+    assert sum(table.stat().st_size for table in tables() - earlier) < 500_000
