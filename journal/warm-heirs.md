@@ -78,3 +78,12 @@ We think that it ran out of room, since it has 256 MiB for them. That may be the
 An earlier mark needs a false alarm to be harmless first. The woken owner would have to learn from its heir which of its writes were kept, and that was not built.
 
 **Wrong guess:** that RocksDB's file of options, which it writes and parses again at each opening, was much of the 10 to 25 ms for the tables. An empty database opens in 2.3 to 5.3 ms of CPU, with or without it.
+
+## What it cost on separate machines
+
+Its cost had only been measured on one calm machine. [A tenth of the size](full-size-0.5.0.md) then showed the median write doubling once faults began, which stolen time did not explain.
+The counters did show one difference from 0.4.1. `node.warm_entries` sent 8 MB a second in calm stretches, and 18 to 35 after the faults. The owners read as much again from their holders, on a site that sent about 200 MB of blocks.
+Each change of the likely heir sent the whole tail again, and on noisy hosts that heir kept changing. So the work grew when the site could least afford it, and only 2 of the 57 openings in those minutes adopted a tail. Most of those were planned moves.
+
+Now the owner turns to another heir only after four plans in a row, and begins a tail at most twice. In `CostsATailAtMostTwice...`, 523 entries were sent for about 105 before, and now at most twice as many as were written.
+The limit alone failed `IsFedFromTheStartAfterItRestarts`, since one restart took three starts: the heir, another, and the heir again. **The price is more cold heirs on a troubled site.** Its gain in latency was not measured by itself.

@@ -13,6 +13,9 @@ namespace {
 constexpr int kIntervalsAfterFlush = 4;
 // Planning looks at every node and log.
 constexpr int kIntervalsBetweenPlans = 4;
+// On a troubled site the likely heir changes every few seconds, and each start resends the tail.
+constexpr int kPlansBeforeAChange = 4;
+constexpr int kMostStartsOfATail = 2;
 constexpr CallOptions kWarmCall{Priority::kRepair, 5s};
 
 // 0 if there is none.
@@ -52,17 +55,27 @@ Task<> FeedTailAfter(OpenLog& open_log, Position flushed) {
   const auto is_present = [&] { return open_log.applier.flushed() == flushed; };
   NodeId heir{};
   Position next = 0;
+  int plans_against = 0;
+  int starts = 0;
+  const auto start_from = [&](Position first) {
+    return ++starts <= kMostStartsOfATail ? first : 0;
+  };
   for (Instant plan_at = Now() + kIntervalsAfterFlush * interval; is_present();) {
     if (Now() >= plan_at && IsWorthWarming(open_log, flushed)) {
       plan_at = Now() + kIntervalsBetweenPlans * interval;
-      const NodeId former = std::exchange(heir, LikelyHeir(cluster, open_log.id()));
-      if (heir != former) next = flushed + 1;
+      const NodeId likely = LikelyHeir(cluster, open_log.id());
+      plans_against = likely == heir || likely == NodeId{} ? 0 : plans_against + 1;
+      if (plans_against >= (heir == NodeId{} ? 1 : kPlansBeforeAChange)) {
+        heir = likely;
+        plans_against = 0;
+        next = start_from(flushed + 1);
+      }
     }
     while (is_present() && IsWorthWarming(open_log, flushed) && next != 0 &&
            next <= open_log.entries.stored() && heir != NodeId{} && cluster.Healthy(heir)) {
       Result<Position> wanted = co_await Try(SendSome(open_log, heir, flushed, next));
       if (!wanted.ok()) break;
-      next = *wanted;
+      next = *wanted != 0 && *wanted < next ? start_from(*wanted) : *wanted;
     }
     co_await SleepUntil(NextTick(interval));
   }

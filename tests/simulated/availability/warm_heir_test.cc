@@ -83,6 +83,37 @@ TEST(WarmHeir, IsFedFromTheStartAfterItRestarts) {
   scenario.Finish();
 }
 
+TEST(WarmHeir, CostsATailAtMostTwiceHoweverOftenTheHeirChanges) {
+  Scenario scenario(WarmSite());
+  std::string heir;
+  uint64_t sent = 0;
+  scenario.intercept = [&](const Message& message) {
+    if (message.method != WarmEntries::kMethod || message.reply) return Fate{};
+    heir = message.to.name;
+    for (const Chunk& chunk : Unpack<WarmEntries>(message.request).chunks) {
+      sent += chunk.last - chunk.first + 1;
+    }
+    return Fate{};
+  };
+  Position last = scenario.Write(100);
+  scenario.Await("an heir", [&] { return !heir.empty(); });
+  for (int restarts = 0; restarts < 4; ++restarts) {
+    scenario.primary().Boot(scenario.primary().node(NodeIdOf(heir)));
+    scenario.RunFor(15s);
+    last = scenario.Write(1);
+    scenario.RunFor(3s);
+  }
+  // The rest are single chunks, which showed that an heir had lost its tail.
+  EXPECT_LE(sent, 2 * last + 10);
+
+  const Position flushed = last;
+  scenario.Checkpoint(scenario.primary());
+  last = scenario.Write(20);
+  scenario.RunFor(5s);
+  EXPECT_EQ(KillOwner(scenario), last - flushed);
+  scenario.Finish();
+}
+
 TEST(WarmHeir, GetsNothingBeforeTheLevelAllowsIt) {
   Scenario scenario(WarmSite(FormatLevel::kSafeguards));
   scenario.intercept = [](const Message& message) {
