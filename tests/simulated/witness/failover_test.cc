@@ -1,6 +1,8 @@
 // Promotions that no operator makes or finishes. Witnessed checks the fence, the policy and the
 // limit on loss, in every test.
 
+#include <gtest/gtest-spi.h>
+
 #include "cluster/members/records/audit_trail.h"
 #include "node/fencing/messages.h"
 #include "testkit/simulator/console.h"
@@ -354,12 +356,13 @@ struct RestoredHeir : Automatic {
   }
 
   // Yields what puts it back, and starts it.
-  std::function<void()> TakeSnapshot() {
+  std::function<void()> TakeSnapshot() { return TakeSnapshot(SnapshotOfDisks(dr)); }
+  std::function<void()> TakeSnapshot(const std::function<void()>& disks) {
     std::map<LogId, Position> kept;
     for (const LogId log : scenario.logs()) {
       kept[log] = dr.Status(log).value().last;
     }
-    return [this, kept, disks = SnapshotOfDisks(dr), etcd = dr.etcd().Backup()] {
+    return [this, kept, disks, etcd = dr.etcd().Backup()] {
       disks();
       etcd();
       scenario.monitor().AllowGoingBack(dr);
@@ -423,8 +426,7 @@ void LoseAllBetweenTheSitesButThePact(ThreeSites& at) {
 }
 
 // The primary then serves without a lease, and only the heir knew of that.
-void ForgetAnEndThatTheWitnessMissed(RestoredHeir& at) {
-  const auto put_back = at.TakeSnapshot();
+void ForgetAnEndThatTheWitnessMissed(RestoredHeir& at, const std::function<void()>& put_back) {
   at.Isolate(kWitness);
   at.scenario.Await("the pact's end", [&] { return !at.HasPact(); });
   at.RunFor(3s);
@@ -435,7 +437,7 @@ void ForgetAnEndThatTheWitnessMissed(RestoredHeir& at) {
 
 TEST(Failover, AnHeirThatWasPutBackUsesNoPactThatItEndedWithoutTheWitness) {
   RestoredHeir at;
-  ForgetAnEndThatTheWitnessMissed(at);
+  ForgetAnEndThatTheWitnessMissed(at, at.TakeSnapshot());
   at.Isolate("primary");
   at.RunFor(10s);
   at.ExpectServes(at.primary);
@@ -450,13 +452,53 @@ TEST(Failover, AnHeirThatWasPutBackAndHasCaughtUpUsesNoSuchPactEither) {
   // It confirms nothing after the snapshot, so the primary has no loss to tell it of.
   LoseAllBetweenTheSitesButThePact(at);
   at.RunFor(1s);
-  ForgetAnEndThatTheWitnessMissed(at);
+  ForgetAnEndThatTheWitnessMissed(at, at.TakeSnapshot());
   at.scenario.intercept = nullptr;
   at.RunFor(10s);
   at.Isolate("primary");
   at.RunFor(15s);
   EXPECT_TRUE(IsStandby(at.dr));
   at.ExpectServes(at.primary);
+}
+
+// One node is cut off from before the pact's end until the rest of the heir has been put back.
+bool UsesAnEndedPactAfterANodeReturns(bool is_put_back_too) {
+  RestoredHeir at;
+  LoseAllBetweenTheSitesButThePact(at);
+  at.RunFor(1s);
+  Node& absent = at.dr.nodes().front();
+  std::map<Node*, sim::Drive::Image> images;
+  for (Node& node : at.dr.nodes()) {
+    if (is_put_back_too || &node != &absent) images[&node] = node.machine.drive().SyncedImage();
+  }
+  const auto put_back = at.TakeSnapshot([&images] {
+    for (const auto& [node, image] : images) {
+      node->machine.LosePower();
+      node->machine.drive().Restore(image);
+    }
+  });
+  absent.machine.Isolate();
+  ForgetAnEndThatTheWitnessMissed(at, put_back);
+  at.scenario.intercept = nullptr;
+  at.RunFor(5s);
+  absent.machine.Isolate(false);
+  at.RunFor(10s);
+  at.Isolate("primary");
+  at.ExpectServes(at.primary);
+  EXPECT_FALSE(at.HasPact());
+  // The judge would end the test at the first write after the promotion.
+  CutPower(AllOf(at.primary));
+  at.RunFor(15s);
+  return Leads(at.dr);
+}
+
+TEST(Failover, ANodeThatWasCutOffAndPutBackTooVouchesForNoPact) {
+  EXPECT_FALSE(UsesAnEndedPactAfterANodeReturns(/*is_put_back_too=*/true));
+}
+
+TEST(OpenBug, ANodeThatWasCutOffVouchesForAPactThatItsSiteHasEndedAndForgotten) {
+  const bool is_promoted = UsesAnEndedPactAfterANodeReturns(/*is_put_back_too=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_promoted), "is_promoted");
 }
 
 TEST(Failover, AnHeirThatWasPutBackAndHasANewPactStillNeedsWhatItConfirmed) {
