@@ -366,6 +366,7 @@ Task<Position> SubmitNoise(Node& owner, LogId log, int key, int seed) {
 struct Waits {
   Duration mean{};
   Duration longest{};
+  int long_ones = 0;  // Of 500 ms or more.
 };
 
 // Of a mirror that only overwrites one key, on disks that hold some seconds of its writes.
@@ -395,6 +396,7 @@ Waits WaitsOnTinyDisks(bool fills_branch, Duration gap) {
     const Duration wait = drill.world().elapsed() - began;
     waits.mean += wait / kWrites;
     waits.longest = std::max(waits.longest, wait);
+    waits.long_ones += wait >= 500ms;
   }
   return waits;
 }
@@ -407,6 +409,7 @@ TEST(Branches, OneThatIsWrittenUntilItIsFullDoesNotStallTheMirror) {
     // that pace.
     const Waits flooded = WaitsOnTinyDisks(fills_branch, 20ms);
     EXPECT_LT(flooded.mean, 125ms);
+    EXPECT_LE(flooded.long_ones, 5);
     EXPECT_LT(flooded.longest, 1s);
   }
 }

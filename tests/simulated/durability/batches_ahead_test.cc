@@ -200,6 +200,27 @@ TEST_P(BatchesAhead, LateAndLostBatchesBesideEachChangeOfOwnerOrGrant) {
   }
 }
 
+// An heir asks no stream about a grant that has ended, so those batches need a stripe.
+TEST_P(BatchesAhead, AReceiptThatComesAfterItsGrantHasEndedDoesNotCount) {
+  StartBusy();
+  const GrantId grant = grants().GrantOf(kLog).id;
+  size_t late_receipts = 0;
+  fate_ = [&](const Message& message) {
+    if (message.reply == nullptr || !message.reply->ok()) return Fate{};
+    for (const Piece& piece : PiecesOf(message)) {
+      late_receipts += piece.grant == grant && grants().GrantOf(kLog).id != grant;
+    }
+    return Fate{};
+  };
+  Node& owner = scenario_->Owner(site());
+  site().SetDuty(owner, Duty::kDraining);
+  AwaitHeirOf(owner);
+  EXPECT_GT(late_receipts, 0);
+  Calm();
+  CutAllPower();
+  scenario_->Finish();
+}
+
 TEST_P(BatchesAhead, ADisasterAtTheMomentOfAReplyLosesNothing) {
   for (uint64_t seed = 1; seed <= 3; ++seed) {
     Plan plan = SlowToStore(MakePlan());

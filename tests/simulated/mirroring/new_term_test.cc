@@ -73,14 +73,18 @@ TEST(NewTerm, ASlowSinkCostsThreeOfItsCommits) {
   constexpr Duration kRound = 200ms;
   constexpr Duration kCommit = 2 * kRound;  // A stripe and its trailer.
   for (const Move move : {Move::kPlanned, Move::kKill}) {
-    BreakingPair pair(1);
-    const Cost cost = CostOfMove(pair, move, Trouble::kSlowCommits, kRound);
-    EXPECT_GT(cost.worst / 1ms, kCommit / 1ms);
-    // A tail of the former term must be stored before the new term's record.
-    const Duration limit = (cost.shipped_a_tail ? 4 : 3) * kCommit + kRound;
-    EXPECT_LT(cost.worst / 1ms, limit / 1ms);
-    EXPECT_LT(cost.above_100ms / 1ms, limit / 1ms);
-    pair.Finish();
+    for (uint64_t seed = 1;; ++seed) {
+      ASSERT_LE(seed, 10) << "every heir shipped a tail";
+      BreakingPair pair(seed);
+      const Cost cost = CostOfMove(pair, move, Trouble::kSlowCommits, kRound);
+      EXPECT_GT(cost.worst / 1ms, kCommit / 1ms);
+      // A tail of the former term must be stored before the new term's record.
+      const Duration limit = (cost.shipped_a_tail ? 4 : 3) * kCommit + kRound;
+      EXPECT_LT(cost.worst / 1ms, limit / 1ms);
+      EXPECT_LT(cost.above_100ms / 1ms, limit / 1ms);
+      pair.Finish();
+      if (!cost.shipped_a_tail) break;
+    }
   }
 }
 
