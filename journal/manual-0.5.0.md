@@ -1,6 +1,6 @@
 # A shorter manual
 
-The manual had grown to 108,000 words, and half of the README was known issues in the project's private terms. The aim was under 95,000 words, with a glossary added. A model did this work, and no newcomer has tried the result.
+The manual had grown to 108,000 words, and half of the README was known issues in the project's private terms. The aim was under 95,000 words, with a glossary added. A model did this work, and another [followed the result](#following-it). No person has tried it.
 
 ## What was cut
 
@@ -20,6 +20,31 @@ Shortening sentences throughout was not tried: the pages were already terse, and
 Three statements were out of date. Two pages said that a standby never promotes itself, and one that users never reach a peer. The architecture page also said that timers decide only when to act, although a takeover waits only briefly for its peers.
 
 The README's disaster was run as it is shown. So were a key's rotation, a third cluster, and the witness's example, on an encrypted pair. The tests run the tutorial and the runbook.
+
+## Following it
+
+A model that wrote none of the manual typed its commands, on the release's optimized program, with every host on loopback. It found no bug in the product.
+
+| On | It followed |
+| --- | --- |
+| `harbor up` | The tutorial, history, `restore`, a drill, backups and a restore to a new cluster, a third peer, removing a node, and a lost etcd |
+| `harbor up --witness --encrypt` | A fenced promotion, `rejoin` with and without `--reseed`, and `replay` |
+| 6 + 18 encrypted hosts, each with its exported files | Deploying, users, a witness, a failover, answering alone, `rejoin`, switchover, rotation, erasure, a new master key, new nodes, a new disk, a lost etcd, `promote --consistent`, and rebuilding the primary |
+
+It did not try the builds, the packages, SSH, systemd, S3 or a key service. It did not search the disks after the erasure.
+
+| What went wrong | What the manual now says |
+| --- | --- |
+| `user add` failed straight after deploying, as etcd was not up. | Wait for `status --check` first. |
+| An erasure's old key stayed in use, held for a backup whose agent was not running. That could last a week. | Run each backup before waiting. |
+| The erasure's single `keys rotate` only adds the key, and exits with 1. | It links to both steps. |
+| `backup list` and `prune` refused an encrypted backup, and an encrypted export has no lines to edit. | Those pages name the key and `keys decrypt`. |
+| A switchover was refused although the standby was `current`, just after a time alone. | Look for that warning too. |
+| The example's six nodes got the note about power cuts that was said to be for fewer than six. | It is for fewer than ten. |
+| The path of a write skipped `own_grant.cc`, and gave `log_writer.cc` only the large batches. That of a takeover skipped `recovery.cc`, and read as if its steps were called in turn. | The architecture page has those. |
+
+It also compared the guarantees and known issues with 081fed65. By the commits and the bugs' files, each bug that left the page has a fix, and so has the one wider promise, about a restored heir. Each open bug has its row.
+One row said that only 0.3.0 and earlier stop for an upgrade, where any site below level 3 does. The upgrade page lacked the changelog's restart of etcd.
 
 ## Figures that left the manual
 
