@@ -425,6 +425,7 @@ def main() -> None:
     add("--base-port", type=int, default=7000)
     add("--scale", type=float, default=1, help="multiplies the rate")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting for both sites")
+    add("--witness", action="store_true", help="as for harbor up")
     add("--bench-flag", action="append", default=[], metavar="FLAG", help="for harbor bench")
     add("--seed", type=int, default=1)
     options = parser.parse_args()
@@ -433,7 +434,8 @@ def main() -> None:
     with tempfile.TemporaryDirectory(prefix="stall-", dir=options.dir) as folder:
         pair = LocalPair(Program(options.harbor), Path(folder))
         try:
-            pair.launch(options.base_port, options.set, primary=10, dr=18, logs=LOGS)
+            pair.launch(options.base_port, options.set, primary=10, dr=18, logs=LOGS,
+                        **({"witness": True} if options.witness else {}))
             stalls = Stalls(pair, options)
             for part in options.parts or PARTS:
                 stalls.await_rest()

@@ -31,6 +31,7 @@ class Setup:
     domains: int | None = None  # On each site. By default each node is one.
     client: Path | None = None  # Another build of `harbor`, for the load and the read-back.
     keep_logs: Path | None = None
+    encrypt: bool = False
 
 
 def pinned(cores: list[int], *command: object) -> list[str]:
@@ -124,7 +125,8 @@ class System:
         setup = self.setup
         self.launcher.launch(setup.base_port, setup.settings, link_rtt_ms=setup.round_trip_ms,
                              primary=setup.primary_nodes, dr=setup.dr_nodes, logs=setup.logs,
-                             **({"domains": setup.domains} if setup.domains else {}))
+                             **({"domains": setup.domains} if setup.domains else {}),
+                             **({"encrypt": True} if setup.encrypt else {}))
 
     def stop(self) -> None:
         if self.pair.exists():

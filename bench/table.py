@@ -38,6 +38,7 @@ def common_options(description: str, rows: list[str], seconds: int) -> argparse.
     add("--client", type=program, default=str(BUILD / "harbor"),
         help="the binary that loads and checks (%(default)s)")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting for Harbor")
+    add("--encrypt", action="store_true", help="both sites, at rest")
     add("--rtt-ms", type=int, default=40, help="the link's round trip (%(default)s)")
     add("--peers", type=Path, default=BUILD / "peers",
         help="Valkey and Kvrocks run too if compare.py has installed them here (%(default)s)")
@@ -87,7 +88,7 @@ def tabulating(options: argparse.Namespace) -> Iterator[tuple[Table, Setup]]:
         yield table, Setup(options.harbor, options.peers.resolve(), Path(folder), options.base_port,
                            options.rtt_ms, server_cores=cores, client_cores=cores,
                            settings=options.set, client=options.client,
-                           keep_logs=options.keep_logs)
+                           keep_logs=options.keep_logs, encrypt=options.encrypt)
     if options.json:
         options.json.write_text(json.dumps(table.figures, indent=2) + "\n")
     print(f"\n{options.harbor}, on {len(cores)} cores", *table.lines, sep="\n")

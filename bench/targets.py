@@ -12,6 +12,8 @@
   overload   the same nodes, offered twice what they can take
   cpu        32 + 16 nodes at 160,000 a second
   mixed      the same, with a tenth of the requests payments
+  reads      mixed, and then the same with one GET for ten writes
+  gets       8 + 16 nodes at 40,000 a second: what those GETs cost; then a lone reader of each log
   logs       mixed, with 320 logs: a connection for each log, and then for each node
   busy       4 + 16 nodes and 40 logs, at 50,000 a second on each node
   promoted   4 logs at 50,000 a second on 18 nodes, and then on their standby, once promoted
@@ -52,6 +54,7 @@ SETTLING_SECONDS = 10
 IN_FLIGHT = (2048, 16_000)  # For each log, in unpaced runs.
 FAULT_AT, RETURN_AT, FAULT_RUN_SECONDS = 1, 5, 9
 MIXED = ("--txn-percent", 10)
+READS = ("--read-percent", 10)
 
 # Given the run's start, it does things to the pair meanwhile.
 Meddling = Callable[[float], object]
@@ -393,6 +396,27 @@ class Rows:
         with self.pair(32, 16, 160_000) as pair:
             yield from lag_figures(pair.load(self.options.seconds, *MIXED))
 
+    def reads(self) -> Figures:
+        with self.pair(32, 16, 160_000) as pair:
+            yield from lag_figures(pair.load(self.options.seconds, *MIXED))
+            run = pair.load(self.options.seconds, *MIXED, *READS)
+            yield from ((f"with reads: {what}", figure) for what, figure in lag_figures(run))
+            yield "read p99, ms", run["read_ms"]["p99"]
+
+    def gets(self) -> Figures:
+        seconds = self.options.seconds
+        with self.pair(8, 16, 40_000) as pair:
+            without, run = pair.load(seconds), pair.load(seconds, *READS)
+            require(without["kept_up"] and run["kept_up"], "the load is answered in time")
+            more = run["cpu_us"]["primary"] - without["cpu_us"]["primary"]
+            yield "CPU us a GET", more * run["acknowledged"] / run["reads_answered"]
+            yield "read p50, ms", run["read_ms"]["p50"]
+            yield "read p99, ms", run["read_ms"]["p99"]
+            lone = json.loads(pair.rig.run_bench(
+                *pair.rig.primary, "--read", pair.rig.folder / "run.rec", "--rate", 0, "--pipeline",
+                1, "--seconds", 2, "--json"))
+            yield "a lone reader: p50, ms", lone["write_ms"]["p50"]
+
     def logs(self) -> Figures:
         with self.pair(32, 16, 160_000, logs_a_node=10) as pair:
             yield from lag_figures(pair.load(self.options.seconds, *MIXED))
@@ -504,8 +528,8 @@ class Rows:
 
 
 def main() -> None:
-    rows = ["healthy", "stutter", "kill", "pause", "faults", "overload", "cpu", "mixed", "logs",
-            "busy", "promoted", "branch", "backup", "agents",
+    rows = ["healthy", "stutter", "kill", "pause", "faults", "overload", "cpu", "mixed", "reads",
+            "gets", "logs", "busy", "promoted", "branch", "backup", "agents",
             "many", "thousand", "rate", "single", "light", "confirmed"]
     victims = ["primary-owner", "primary-lander", "dr-owner", "lander", "dr-holder"]
     parser = common_options(__doc__, rows, seconds=90)
