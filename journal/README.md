@@ -6,8 +6,8 @@ The testers, studies and reviews of Harbor that entries mention are all models o
 
 | Topic | Entries |
 | --- | --- |
-| Goals and measuring | [01-main-job](01-main-job.md), [baseline](baseline.md), [results-0.2.0](results-0.2.0.md), [after-0.2.0](after-0.2.0.md), [results-0.3.0](results-0.3.0.md), [results-0.4.0](results-0.4.0.md), [results-0.4.1](results-0.4.1.md), [open-in-0.4.1](open-in-0.4.1.md), [open-in-0.5.0](open-in-0.5.0.md), [proofs-0.4.1](proofs-0.4.1.md), [results-of-shared-commits](results-of-shared-commits.md), [benchmarks](benchmarks.md), [measuring-lag](measuring-lag.md), [measuring-exposure](measuring-exposure.md), [where-the-time-goes](where-the-time-goes.md), [heirs-and-the-sink](heirs-and-the-sink.md), [roofline](roofline.md), [depth](depth.md), [rebuilds-in-a-row](rebuilds-in-a-row.md), [full-size-0.5.0](full-size-0.5.0.md), [slow-machines](slow-machines.md), [wide](wide.md), [600-nodes](600-nodes.md), [full-size](full-size.md), [large-starts](large-starts.md), [fleet-runs](fleet-runs.md), [link-shaper](link-shaper.md) |
-| Earlier results | [one machine](results-one-machine.md), [separate machines](results-at-scale.md), [workloads](results-workloads.md), [repair](results-repair.md), [capacity](results-capacity.md), [test-runs](test-runs.md) |
+| Goals and measuring | [01-main-job](01-main-job.md), [baseline](baseline.md), [results-0.2.0](results-0.2.0.md), [after-0.2.0](after-0.2.0.md), [results-0.3.0](results-0.3.0.md), [results-0.4.0](results-0.4.0.md), [results-0.4.1](results-0.4.1.md), [results-0.5.0](results-0.5.0.md), [open-in-0.4.1](open-in-0.4.1.md), [open-in-0.5.0](open-in-0.5.0.md), [proofs-0.4.1](proofs-0.4.1.md), [results-of-shared-commits](results-of-shared-commits.md), [benchmarks](benchmarks.md), [measuring-lag](measuring-lag.md), [measuring-exposure](measuring-exposure.md), [where-the-time-goes](where-the-time-goes.md), [heirs-and-the-sink](heirs-and-the-sink.md), [roofline](roofline.md), [depth](depth.md), [rebuilds-in-a-row](rebuilds-in-a-row.md), [full-size-0.5.0](full-size-0.5.0.md), [slow-machines](slow-machines.md), [wide](wide.md), [600-nodes](600-nodes.md), [full-size](full-size.md), [large-starts](large-starts.md), [fleet-runs](fleet-runs.md), [link-shaper](link-shaper.md) |
+| Earlier results | [the manual before 0.5.0](results-before-0.5.0.md), [one machine](results-one-machine.md), [separate machines](results-at-scale.md), [workloads](results-workloads.md), [repair](results-repair.md), [capacity](results-capacity.md), [test-runs](test-runs.md) |
 | Commits and takeover | [02-one-engine](02-one-engine.md), [03-takeover](03-takeover.md), [takeover-states](takeover-states.md), [lost-tails](lost-tails.md), [torn-stripes](torn-stripes.md), [log-stripes](log-stripes.md), [extra-holders](extra-holders.md), [more-late-holders](more-late-holders.md), [overlapping-stripes](overlapping-stripes.md), [block-store](block-store.md), [sync-spacing](sync-spacing.md), [sharing-commits](sharing-commits.md), [commit-pacing](commit-pacing.md), [cpu-per-commit](cpu-per-commit.md), [commit-tick](commit-tick.md), [cheap-reads](cheap-reads.md), [slow-proofs](slow-proofs.md), [pgo](pgo.md), [fewer-wakeups](fewer-wakeups.md), [direct-journal](direct-journal.md), [write-latency](write-latency.md), [log-pipeline](log-pipeline.md), [batches-ahead](batches-ahead.md), [busy-logs](busy-logs.md), [idle-logs](idle-logs.md), [quiet-logs](quiet-logs.md), [many-logs](many-logs.md), [marks](marks.md), [directory-size](directory-size.md), [full-disks](full-disks.md) |
 | Shipping and roles | [landing](landing.md), [answering-alone](answering-alone.md), [shared-commits](shared-commits.md), [checking-shared-commits](checking-shared-commits.md), [stream-placement](stream-placement.md), [shipping-by-node](shipping-by-node.md), [shipping-without-the-owner](shipping-without-the-owner.md), [shipping-before-replying](shipping-before-replying.md), [relays](relays.md), [split-handover](split-handover.md), [log-map](log-map.md), [shipping-states](shipping-states.md), [shipping-window](shipping-window.md), [bursts](bursts.md), [link-changes](link-changes.md), [detours](detours.md), [one-window](one-window.md), [second-copies](second-copies.md), [real-links](real-links.md), [compression](compression.md), [seeding](seeding.md), [going-back](going-back.md), [one-history](one-history.md), [history](history.md), [backups](backups.md), [old-data-in-doubt](old-data-in-doubt.md), [branches](branches.md), [restoring](restoring.md), [notes-in-entries](notes-in-entries.md), [roles](roles.md), [waits](waits.md), [wait-by-node](wait-by-node.md), [confirming-users](confirming-users.md), [who-must-hold-a-write](who-must-hold-a-write.md), [following-users](following-users.md), [witness](witness.md), [failover](failover.md) |
 | Slow and dead nodes | [shunning](shunning.md), [half-speed](half-speed.md), [moves-must-help](moves-must-help.md), [failover-steps](failover-steps.md), [warm-heirs](warm-heirs.md), [inherited-caches](inherited-caches.md), [where-writes-wait](where-writes-wait.md), [failover-and-etcd](failover-and-etcd.md), [planned-moves](planned-moves.md), [placing-by-load](placing-by-load.md), [keeper-on-noisy-hosts](keeper-on-noisy-hosts.md), [noisy-hosts](noisy-hosts.md), [failure-detection](failure-detection.md), [slow-holder](slow-holder.md), [hiccups](hiccups.md), [slow-disks](slow-disks.md), [overload](overload.md), [intake](intake.md), [charging-work](charging-work.md), [pacing-the-sweep](pacing-the-sweep.md), [twice-the-peak](twice-the-peak.md), [placement](placement.md), [a-node-for-each-disk](a-node-for-each-disk.md), [rebalancing](rebalancing.md) |

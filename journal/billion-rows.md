@@ -22,5 +22,5 @@ A read that finds nothing cached is made twice. The owner took about 240 µs for
 **A takeover with nothing cached**, and 2,500 payments a second from 2.5 s after the kill. Fetching one tail at a time took 21 s, and the longest payment 6.9 s. With eight at a time (4334f9c), a wider
 window and a tree that had settled, the cache was full within 7 s, and the longest payment took 267 ms.
 
-**The extrapolation** in [the manual](../docs/reference/performance.md#a-full-log) adds two tiers of about 3.5 runs, of which a payment tries each 1.5 times. It takes it that page cache holds the filters of all but the two oldest tiers.
+**The extrapolation** in [the manual of that time](results-before-0.5.0.md#a-full-log) adds two tiers of about 3.5 runs, of which a payment tries each 1.5 times. It takes it that page cache holds the filters of all but the two oldest tiers.
 Filters are 2 bytes a row. A node keeps 128 files of the cache open, so a log of thousands of tables will also open one for most reads of the old tiers.

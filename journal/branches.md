@@ -47,6 +47,6 @@ The model has 380,724 states, and eight weakened rules fail. Of 1,100 seeds with
 
 A branch of the present waits until every log has an entry after its moment, which probably explains its extra second.
 
-The same row ran once at full size on a machine of its own, at bf2dafa4; [the manual](../docs/reference/performance.md#branches) has the figures. Its virtual cores waited 918 s in all for the host during the 241 s.
+The same row ran once at full size on a machine of its own, at bf2dafa4; [the manual of that time](results-before-0.5.0.md#branches) has the figures. Its virtual cores waited 918 s in all for the host during the 241 s.
 Making a branch stayed within 10 s, but took about 1.4 times as long with ten times the data, where the aim was no longer. Both were timed just after an unpaced fill, so a longer replay or busier compactions may be the cause. That was not traced.
 The lag beside a branch was 1.17, 1.00 and 1.26 times that of the turn before, against an aim of 1.25.

@@ -45,7 +45,7 @@ Seeds now fail on any "not found" within the reach that the log reports.
 
 ## Measurements
 
-All ran on one machine of 32 cores that was busy with other work. [The manual](../docs/reference/performance.md#historys-space) has the space.
+All ran on one machine of 32 cores that was busy with other work. [The manual of that time](results-before-0.5.0.md#historys-space) has the space.
 
 | What | Result |
 | --- | --- |

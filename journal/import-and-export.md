@@ -57,7 +57,7 @@ The guess that a batch would stay in the processor's cache between them was wron
 
 With three shards the import was no faster, and its threads were 8% busy. Timers showed 36% of their time in writing notes, where RocksDB has each writer wait for its whole group, and 34 to 39% in waiting for the source.
 `unordered_write`, no yielding and an insert hint for each batch, tried only together, took the notes to 17 to 19%. Whole runs varied too much on that full machine to show a gain: 23 and 35 s before, 22 and 37 s after.
-[The rates](../docs/reference/performance.md#moving-in-and-out) miss the aim there. The next step is to measure an idle machine.
+[The rates](results-before-0.5.0.md#moving-in-and-out) miss the aim there. The next step is to measure an idle machine.
 
 ## The file
 

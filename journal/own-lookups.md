@@ -28,7 +28,7 @@ The figures are single runs on five cores of a machine with a load of 45 to 70, 
 
 The three parts of the first step were not measured apart. A hash whose header names its fields is now listed by lookups too (8acbc51), which was not measured.
 
-On ten quiet cores the [result](../docs/reference/performance.md#old-and-full-stores) was 33,300 a second, at 230 µs on both sites together. On eight cores at a load of 80 to 90, nearly the same build
+On ten quiet cores the [result](results-before-0.5.0.md#old-and-full-stores) was 33,300 a second, at 230 µs on both sites together. On eight cores at a load of 80 to 90, nearly the same build
 took 7,100 while merges lagged, against 11,400 for Kvrocks some minutes later. Its longest write was 3.7 s, and a blind write's p99 20 ms. Release 0.1.0 was not run beside either.
 
 Two misses were not traced. The owner peaked at 136 MiB of its 128 under whole payments. Resident filters may be the cause: they take up to half of the cache, and follow its shrinking

@@ -32,7 +32,7 @@ Each of three weakened guards fails a simulated test: no watch, no search by the
 
 ## Timings
 
-All ran with 4 logs on one machine of 32 cores, at load averages of 45 to 110 from other work. [The manual](../docs/reference/performance.md#undoing-a-bad-deploy) has the final figures.
+All ran with 4 logs on one machine of 32 cores, at load averages of 45 to 110 from other work. [The manual of that time](results-before-0.5.0.md#undoing-a-bad-deploy) has the final figures.
 
 | A million strings, in turns | Plan, s | Writes, s |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # What the fixes of 0.4.1 cost
 
-A model ran 0.4.0 (f63a5ae8) and 0.4.1 in turn, on a virtual machine with 32 cores that ran nothing else. [Performance](../docs/reference/performance.md#what-041-costs) has the commands.
+A model ran 0.4.0 (f63a5ae8) and 0.4.1 in turn, on a virtual machine with 32 cores that ran nothing else. [The manual of that time](results-before-0.5.0.md#what-041-costs) has the commands.
 Each cell has three runs, in order. The first series had eabdd470, on a host that withheld more CPU. The second had 78640e7a.
 
 | What | First: 0.4.0 | 0.4.1 | Second: 0.4.0 | 0.4.1 |

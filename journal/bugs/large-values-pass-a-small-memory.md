@@ -3,7 +3,7 @@
 **Found by** a model comparing the documents with each other.
 
 **Showed** The settings said that a node keeps below `storage.memory`. With 64 MiB, one write and read of a 16 MiB value took its owner to 188 MiB.
-Crowds of such writers passed 256 and 512 MiB too, and kept within the default. [The manual](../../docs/reference/performance.md#memory-with-large-values) has the peaks.
+Crowds of such writers passed 256 and 512 MiB too, and kept within the default. [The manual of that time](../results-before-0.5.0.md#memory-with-large-values) has the peaks.
 
 **Cause** A value is copied whole at each stage: the request, the entry, its stripes, the write buffer, the flush, each input of a merge, and the reply.
 The node can shrink its buffers and make requests wait, but each stage must let one value through, and the stages of different values and logs overlap.
