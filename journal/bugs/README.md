@@ -7,7 +7,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 [What is open in 0.5.0](../open-in-0.5.0.md) also has the parts that fixes left.
 
 - [A node that was cut off vouches for a pact that its site has ended and forgotten (open)](cut-off-node-vouches-for-an-ended-pact.md)
-- [A slow link delayed the witness of a primary that was put back (open from a round trip of 2 s)](slow-link-delays-a-late-witness.md)
+- [A slow link delayed the witness of a primary that was put back (open from a round trip of 2.5 s)](slow-link-delays-a-late-witness.md)
 - [A 3x site of four nodes serves nothing after a power cut if one stays off (open)](four-nodes-wait-after-a-power-cut.md)
 - [On a site with too few cores, excess writes wait in their clients (open)](excess-writes-wait-in-their-clients.md)
 - [One write of very many keys that are not cached stops its log (partly open)](write-of-many-cold-keys-stops-a-log.md)
