@@ -6,7 +6,7 @@ A model that wrote none of it tested the fixes of erasure, of redirects and of u
 
 | Find | State |
 | --- | --- |
-| [A log that goes back stores erased names under the new key](bugs/going-back-stores-erased-names-again.md) | Open. Reading found it. |
+| [A log that goes back stores erased names under the new key](bugs/going-back-stores-erased-names-again.md) | Fixed. Reading found it. |
 | A peer that `init --peer` gave the primary's `admin` still logs in there once it is trusted only to receive. Neither `peer add --prefix`, `certs trust --receive-only` nor `status` says so. | The manual says to change the password. A peer that was made without `--peer` is refused. |
 | With two `--peer`, `init` takes the first one's password, so the second site has another. | `status` notes that. |
 

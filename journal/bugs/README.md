@@ -14,7 +14,6 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [After a power cut, a 3x log waited for holders that stayed off (open below six nodes)](3x-log-waits-after-a-power-cut.md)
 - [A 3x log waits after a power cut that takes its nodes one by one (open below ten nodes)](3x-log-waits-after-an-uneven-power-cut.md)
 - [A 3x log waits after a power cut of six nodes in uneven domains (open)](3x-log-waits-in-uneven-domains.md)
-- [A log that goes back stores erased names under the new key (open)](going-back-stores-erased-names-again.md)
 - [Commits through streams add two waits (partly open)](streams-add-two-waits.md)
 - [Disks with no room for the smallest merge stayed full (partly open)](disks-too-full-for-any-merge.md)
 - [Overload on one saturated disk shunned nodes (partly open)](overload-on-one-saturated-disk.md)
@@ -234,6 +233,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [`keys rewrite` kept deleted rows for an older snapshot](rewrite-keeps-rows-for-an-older-snapshot.md)
 - [The cache stored an old table under the newest key](cache-stores-old-tables-under-the-new-key.md)
 - [A log's manifest kept the names of erased keys](manifest-keeps-erased-keys.md)
+- [A log that went back stored erased names under the new key](going-back-stores-erased-names-again.md)
 - [With etcd lost, `recover` failed though the key had been unretired](recover-misses-an-unretired-key.md)
 - [A ring that lacked a key was changed, and then deployed over the latest](stale-ring-is-changed-and-deployed.md)
 - [`recover` with an old ring stopped logs that were serving](recover-fences-logs-before-it-finds-a-key-missing.md)

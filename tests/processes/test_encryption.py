@@ -432,8 +432,6 @@ def test_a_rewrite_drops_deleted_rows_that_a_verify_has_seen(start_pair):
     assert sum(table.stat().st_size for table in tables()) < 500_000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/going-back-stores-erased-names-again.md")
 def test_a_rejoin_stores_no_erased_name_under_the_new_key(start_pair):
     pair = start_pair(encrypt=True, logs=1, **SMALL_PAIR)
     client = pair.client("primary")
@@ -447,9 +445,16 @@ def test_a_rejoin_stores_no_erased_name_under_the_new_key(start_pair):
         return set(pair.dir.glob("primary-[0-9]*/blocks/**/*.table"))
 
     pair.link("--cut")
+    client.call("SET", "late", 1)
+    assert "with dr is behind" in pair.run("primary", "keys", "rewrite", expect=1).stderr
+    pair.link("--heal")
+    pair.wait_mirrored()
+    pair.run("primary", "keys", "rewrite")
+
+    pair.link("--cut")
     client.call("SET", "unshipped", 1)
-    for verb in ("rewrite", "rotate", "rewrite"):
-        pair.run("primary", "keys", verb)
+    pair.run("primary", "keys", "rotate")
+    pair.run("primary", "keys", "rewrite", expect=1)
     earlier = tables()
     pair.run("dr", "promote", "--yes", "--force")
     pair.link("--heal")
@@ -459,3 +464,18 @@ def test_a_rejoin_stores_no_erased_name_under_the_new_key(start_pair):
     pair.run("dr", "verify", "--peer", "primary")
     pair.run("primary", "checkpoint")
     assert sum(table.stat().st_size for table in tables() - earlier) < 500_000
+
+
+def test_a_standbys_rewrite_fails_while_a_promotion_could_undo_it(start_pair):
+    pair = start_pair(encrypt=True, **SMALL_PAIR)
+    client = pair.client("primary")
+    keys = plant(client, 100)
+    pair.wait_mirrored()
+    pair.run("dr", "checkpoint")
+    client.pipeline([("DEL", key) for key in keys])
+    pair.wait_mirrored()
+    pair.link("--cut")
+    assert "with primary is behind" in pair.run("dr", "keys", "rewrite", expect=1).stderr
+    pair.run("dr", "promote", "--yes", "--force")
+    pair.run("dr", "peer", "remove", "primary")
+    pair.run("dr", "keys", "rewrite")

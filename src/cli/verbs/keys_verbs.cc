@@ -17,6 +17,8 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
+constexpr Duration kCheckpointPause = 1s;
+
 KeyId KeyInUse(Admin& admin) { return admin.view().settings.data_key.value_or(KeyId{}); }
 
 // A ring that is behind the cluster's would lose keys if it were changed and then deployed.
@@ -113,6 +115,56 @@ class KeysRotate : public KeysVerb {
   }
 };
 
+Task<> CheckpointAll(Admin& admin) {
+  for (const auto checkpoint : {CheckpointLogs, CheckpointStreams}) {
+    for (auto& outcome : co_await checkpoint(admin)) {
+      *outcome;
+    }
+  }
+}
+
+// Whether the log can go back to tables from before the moment at which it ended at `end`. It must
+// have taken a checkpoint since. If it has not grown, going back takes that one or a later one.
+bool MayGoBackBefore(const LogDescription& log, Position end) {
+  const bool has_grown = log.end.position != end;
+  return has_grown ? log.earliest_rewind <= end : log.earliest_rewind < end;
+}
+
+// The sites for which a log may be keeping an old checkpoint.
+std::vector<std::string> SitesAwaitedBy(const LogDescription& log) {
+  std::set<std::string> names;
+  if (log.settings.TakesEntries() && !log.origin.name.empty()) names.insert(log.origin.name);
+  for (const Peer& peer : log.settings.peers) {
+    names.insert(peer.name);
+  }
+  return {names.begin(), names.end()};
+}
+
+// Invariant: after a rewrite that succeeded, no log can go back to before it. One that did would
+// apply the deletes again, and store the names in them with whichever key is in use by then.
+Task<> DropEarlierCheckpoints(Admin& admin) {
+  const std::vector<LogDescription> rewritten = co_await admin.site().DescribeLogs();
+  co_await CheckpointAll(admin);
+  const Instant give_up = Now() + Site::kPatience;
+  while (true) {
+    const std::vector<LogDescription> logs = co_await admin.site().DescribeLogs();
+    size_t log = 0;
+    while (log < logs.size() && !MayGoBackBefore(logs[log], rewritten.at(log).end.position)) {
+      ++log;
+    }
+    if (log == logs.size()) co_return;
+    if (Now() >= give_up) {
+      Fail(Fault::kUnavailable,
+           "the data is rewritten, but log {} can still go back to before that, so this does not "
+           "count for an erasure. Mirroring with {} is behind or stopped. Bring that site back, or "
+           "remove it as a peer, or promote this one if it is a standby. Then run this again",
+           log, fmt::join(SitesAwaitedBy(logs[log]), " or "));
+    }
+    co_await Sleep(kCheckpointPause);
+    co_await CheckpointAll(admin);
+  }
+}
+
 class KeysRewrite : public KeysVerb {
  public:
   int Run() override {
@@ -122,11 +174,7 @@ class KeysRewrite : public KeysVerb {
       admin.Run(
           RewriteLogs(admin.site(), [&](size_t done, size_t all) { progress.Show(done, all); }));
     }
-    for (const auto checkpoint : {CheckpointLogs, CheckpointStreams}) {
-      for (auto& outcome : admin.Run(checkpoint(admin))) {
-        *outcome;
-      }
-    }
+    admin.Run(DropEarlierCheckpoints(admin));
     fmt::print(
         "Rewrote {} with key {}. `harbor keys status` shows what peers, history and branches still "
         "keep.\n",
