@@ -24,7 +24,7 @@ constexpr size_t kLargestWindow = 256 * kMiB;
 
 void LinkFlow::AwaitSender() {
   // Unlike a wait for readiness, a peek finishes at once on bytes that are already there.
-  static char peeked;
+  thread_local char peeked;
   from_->async_receive(asio::buffer(&peeked, 1), tcp::socket::message_peek,
                        [self = shared_from_this()](error_code error, size_t) {
                          if (error) return self->wire_.Send(self, {});
