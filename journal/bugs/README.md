@@ -787,6 +787,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 ## Fixed since 0.4.1
 
 - [Balancing handed logs back and forth](logs-handed-back-and-forth.md)
+- [Two threads of the link shaper peeked into one byte](link-shapers-share-a-byte.md)
 - [One slow sync at the witness made `promote` ask for `--unfenced`](slow-grant-is-taken-for-a-dead-witness.md)
 - [A standby with room for its data stalled, or stopped, while it caught up](full-standby-waits-for-its-own-entries.md)
 - [The test of overhead counted the reserve's file as data](overhead-test-counts-the-reserve.md)
