@@ -6,7 +6,6 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 
 [What is open in 0.5.0](../open-in-0.5.0.md) also has the parts that fixes left.
 
-- [A node that was cut off vouches for a pact that its site has ended and forgotten (open)](cut-off-node-vouches-for-an-ended-pact.md)
 - [A slow link delayed the witness of a primary that was put back (open from a round trip of 2.5 s)](slow-link-delays-a-late-witness.md)
 - [A 3x site of four nodes serves nothing after a power cut if one stays off (open)](four-nodes-wait-after-a-power-cut.md)
 - [On a site with too few cores, excess writes wait in their clients (open)](excess-writes-wait-in-their-clients.md)
@@ -424,6 +423,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [`witness remove --force` left the old pact grantable](broken-pact-stays-grantable.md)
 - [An heir that was put back promoted itself without confirmed writes](heir-that-was-put-back-promotes-itself.md)
 - [An heir that was put back forgot that it had ended a pact](heir-forgets-that-it-ended-a-pact.md)
+- [A node that was cut off vouched for a pact that its site had ended and forgotten](cut-off-node-vouches-for-an-ended-pact.md)
 - [`recover` could forget a time alone](recover-forgets-a-time-alone.md)
 - [A rebuilt primary that was cut off answered for data that it lacked](rebuilt-primary-takes-silence-for-consent.md)
 - [A refused `peer add` of a drill's copy deposed production](refused-peer-add-deposes-production.md)

@@ -9,7 +9,7 @@ It was thought to need an operator, since arrears stop an automatic failover. Th
 
 **Invariant** An heir uses a pact only if some node of it has run at every moment since before that pact was made.
 
-**Fix** The witness already works so: a pact names its process. Now it also names a random *run* of the heir, which the heir's nodes keep only in memory and pass on to each other. `heir_runs.h` has the four rules.
+**Fix** The witness already works so: a pact names its process. Now it also names a random *run* of the heir, which the heir's nodes keep only in memory and pass on to each other. `heir_runs.h` has the rules.
 An heir that has forgotten the run ends the pact at the witness, if that hears the primary, and the primary makes another. `recover` forgets runs too, since it may miss the one log that had bound an end.
 
 | Option | Why not |
@@ -30,7 +30,7 @@ Each node of a standby with a witness makes one small call a second to the node 
 | The cost cannot be avoided. | The witness is cut off. The heir releases the primary, and is put back to before that. It then reaches only the witness. | The witness is cut off. At the time of that snapshot the primary dies, and the heir loses power for as long. | The heir's disks and all that the witness has heard are the same. The first run must be allowed, or losing the witness would bind the primary to DR for good. So both need the flag. |
 
 **Left** A snapshot of the heir's memory has the runs too, so the guarantee is for snapshots of disks, as it is for the primary. That is not shown to be impossible: the last option above might notice it.
-[One node that was cut off, and runs on,](cut-off-node-vouches-for-an-ended-pact.md) also defeats the fix.
+[One node that was cut off, and ran on,](cut-off-node-vouches-for-an-ended-pact.md) defeated this fix, and needed a fifth rule.
 
 **Tests** `Failover.AnHeirThatWasPutBackUsesNoPactThatItEndedWithoutTheWitness` and `…AndHasCaughtUpUsesNoSuchPactEither` failed before. `…WhoseNodesRestartOneByOneKeepsItsPact` guards the cost.
 The new rule now refuses first in the older tests of arrears, so `…AndHasANewPactStillNeedsWhatItConfirmed` checks those by themselves.

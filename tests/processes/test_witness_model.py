@@ -39,6 +39,8 @@ from test_model import check
     ("PACTS=1 LEASE=1 PUT_BACK CLOSED_FORGETS", "has_confirmed"),
     ("PACTS=1 LEASE=1 FORGETS TRUSTS_DISKS", "one_writer"),
     ("PACTS=1 LEASE=1 FORGETS SURE_BY_RENEWAL", "one_writer"),
+    ("PACTS=1 LEASE=1 FORGETS TRUSTS_AWAY", "one_writer"),
+    ("PACTS=1 LEASE=1 FORGETS NOTES_UNCHECKED", "one_writer"),
     ("PACTS=1 FROZEN_CLOCK", "one_writer"),
     ("LEASE=1 SEE_CROWN", "never_crowned"),
     ("PACTS=1 SEE_ALONE", "never_alone"),

@@ -17,7 +17,7 @@ constexpr CallOptions kRunCall{kPactCall.priority, 1s};
 // Yields those that one node remembers, the latest first.
 struct GetRuns {
   static constexpr std::string_view kMethod = "node.heir_runs";
-  using Reply = std::vector<uint64_t>;
+  using Reply = std::vector<HeirRun>;
   HARBOR_FIELDS();
 };
 
@@ -25,14 +25,14 @@ struct GetRuns {
 
 HeirRuns::HeirRuns(Cluster& cluster, RpcServer& server) : cluster_(cluster) {
   server.Handle<GetRuns>([this](GetRuns) {
-    const std::deque<uint64_t>& runs = Known();
+    const std::deque<HeirRun>& runs = Known();
     return Ready(std::vector(runs.begin(), runs.end()));
   });
   server.Handle<RecallRun>([this](RecallRun request) { return Recall(request.run); });
   scope_.Spawn(KeepLearning());
 }
 
-std::deque<uint64_t>& HeirRuns::Known() {
+std::deque<HeirRun>& HeirRuns::Known() {
   const Settings& own = cluster_.settings();
   if (own.generation != generation_ || own.version < version_) runs_.clear();
   generation_ = own.generation;
@@ -40,20 +40,35 @@ std::deque<uint64_t>& HeirRuns::Known() {
   return runs_;
 }
 
-void HeirRuns::Note(uint64_t run) {
+void HeirRuns::Note(HeirRun run) {
   std::erase(Known(), run);
   if (runs_.size() == kMostRuns) runs_.pop_back();
-  runs_.push_front(run);
+  runs_.push_front(std::move(run));
 }
 
+void HeirRuns::Draw() { Note({Random(), cluster_.etcd_runs().known()}); }
+
 uint64_t HeirRuns::Latest() {
-  if (Known().empty()) Note(Random());
-  return runs_.front();
+  if (Known().empty()) Draw();
+  return runs_.front().id;
+}
+
+// One that fails is kept, since a member of etcd may only have been slow.
+Task<bool> HeirRuns::AnyCounts(uint64_t id, std::vector<HeirRun> runs,
+                               std::vector<HeirRun>& tried) {
+  for (const HeirRun& run : runs) {
+    if (run.id != id || std::ranges::count(tried, run) > 0) continue;
+    tried.push_back(run);
+    if (co_await cluster_.etcd_runs().MostAreStill(run.etcd)) co_return true;
+  }
+  co_return false;
 }
 
 Task<bool> HeirRuns::Recall(uint64_t run) {
-  bool is_known = std::ranges::count(Known(), run) > 0;
+  Known();
   const uint32_t generation = generation_;
+  std::vector<HeirRun> tried;
+  bool is_known = co_await AnyCounts(run, {runs_.begin(), runs_.end()}, tried);
   Gather<GetRuns::Reply> answers;
   if (!is_known) {
     for (const NodeId node : FirstLiveNodes(cluster_.view(), cluster_.view().members.size())) {
@@ -64,12 +79,20 @@ Task<bool> HeirRuns::Recall(uint64_t run) {
   while (!is_known && answers.pending() > 0) {
     Result<GetRuns::Reply> runs = (co_await answers.Next()).value().result;
     has_silent = has_silent || !runs.ok();
-    is_known = runs.ok() && std::ranges::count(*runs, run) > 0;
+    if (runs.ok()) is_known = co_await AnyCounts(run, *runs, tried);
   }
   if (cluster_.settings().generation != generation) co_return false;
-  if (is_known) Note(run);
+  // This is how a run outlasts members that restart one by one.
+  if (is_known) Note({run, cluster_.etcd_runs().known()});
   if (!is_known && has_silent) Fail(Fault::kUnavailable, "some of them do not answer");
   co_return is_known;
+}
+
+// After etcd has restarted, the next pact needs a new run.
+Task<> HeirRuns::KeepLatestUsable() {
+  Latest();
+  const HeirRun latest = runs_.front();
+  if (!co_await cluster_.etcd_runs().MostAreStill(latest.etcd)) Draw();
 }
 
 // The node in charge recalls the present pact's run each second, and the others learn it there.
@@ -82,7 +105,7 @@ Task<> HeirRuns::KeepLearning() {
     }
     const std::optional<NodeId> in_charge = NodeInCharge(cluster_.view());
     if (in_charge == cluster_.self()) {
-      Latest();
+      std::ignore = co_await Try(KeepLatestUsable());
     } else if (in_charge) {
       const uint32_t generation = generation_;
       auto runs = co_await Try(cluster_.Call(*in_charge, GetRuns{}, kRunCall));
@@ -101,8 +124,8 @@ std::string WhyInDoubt(const Settings& heir, Result<bool> recalls) {
   }
   if (*recalls) return "";
   return fmt::format(
-      "{} has had no new pact since its nodes restarted or its etcd was recovered, and may have "
-      "forgotten that it ended the last",
+      "{} has had no new pact since its nodes restarted or its etcd was restarted or recovered, "
+      "and may have forgotten that it ended the last",
       heir.name);
 }
 

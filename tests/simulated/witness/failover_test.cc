@@ -1,8 +1,6 @@
 // Promotions that no operator makes or finishes. Witnessed checks the fence, the policy and the
 // limit on loss, in every test.
 
-#include <gtest/gtest-spi.h>
-
 #include "cluster/members/records/audit_trail.h"
 #include "node/fencing/messages.h"
 #include "testkit/simulator/console.h"
@@ -496,9 +494,8 @@ TEST(Failover, ANodeThatWasCutOffAndPutBackTooVouchesForNoPact) {
   EXPECT_FALSE(UsesAnEndedPactAfterANodeReturns(/*is_put_back_too=*/true));
 }
 
-TEST(OpenBug, ANodeThatWasCutOffVouchesForAPactThatItsSiteHasEndedAndForgotten) {
-  const bool is_promoted = UsesAnEndedPactAfterANodeReturns(/*is_put_back_too=*/false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_promoted), "is_promoted");
+TEST(Failover, ANodeThatWasCutOffAndRanOnVouchesForNoPactEither) {
+  EXPECT_FALSE(UsesAnEndedPactAfterANodeReturns(/*is_put_back_too=*/false));
 }
 
 TEST(Failover, AnHeirThatWasPutBackAndHasANewPactStillNeedsWhatItConfirmed) {
@@ -527,6 +524,33 @@ TEST(Failover, AnHeirWhoseNodesRestartOneByOneKeepsItsPact) {
   }
   at.AwaitReady(at.primary, at.dr);
   EXPECT_EQ(*at.primary.view().settings.pact, pact);
+  at.Isolate("primary");
+  at.AwaitWrite(at.dr, 10s);
+}
+
+TEST(Failover, AnHeirWhoseEtcdRestartsMemberByMemberKeepsItsPact) {
+  Automatic at;
+  const Pact pact = *at.primary.view().settings.pact;
+  for (size_t member = 0; member < 3; ++member) {
+    at.dr.etcd().Restart(member);
+    at.RunFor(3s);
+  }
+  at.AwaitReady(at.primary, at.dr);
+  EXPECT_EQ(*at.primary.view().settings.pact, pact);
+  at.Isolate("primary");
+  at.dr.etcd().Restart(0);
+  at.AwaitWrite(at.dr, 10s);
+}
+
+TEST(Failover, AnHeirWhoseEtcdRestartsAtOnceGetsANewPact) {
+  Automatic at;
+  const Pact old = *at.primary.view().settings.pact;
+  for (size_t member = 0; member < 3; ++member) {
+    at.dr.etcd().Restart(member);
+  }
+  at.scenario.Await("the pact's end", [&] { return at.primary.view().settings.pact != old; });
+  at.witness.AwaitFence(at.primary);
+  at.AwaitReady(at.primary, at.dr);
   at.Isolate("primary");
   at.AwaitWrite(at.dr, 10s);
 }
