@@ -113,6 +113,7 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [A wait counts the dead site after a promotion](wait-counts-dead-site-after-promotion.md)
 - [After one handoff, a connection's WAIT failed for good](wait-fails-for-good-after-a-handoff.md)
 - [`WAIT` compared settings across a `recover` by version alone](wait-ignores-the-generation.md)
+- [A wait counted a receipt that the peer had sent before the call](wait-takes-a-receipt-from-before-its-call.md)
 
 ## 5. News of a promotion travelled one way
 

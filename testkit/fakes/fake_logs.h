@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "log/owner/receipt_numbers.h"
 #include "log/owner/served_log.h"
 #include "log/state/key_waiters.h"
 #include "log/state/patch.h"
@@ -107,7 +108,7 @@ class FakeLog final : public ServedLog {
 
   void SetWatermark(const std::string& peer, Position position) {
     watermarks_[peer] = position;
-    last_receipts_[peer] = ++receipts_;
+    last_receipts_[peer] = NextReceiptNumber();
     moved_.Notify();
   }
 
@@ -229,7 +230,6 @@ class FakeLog final : public ServedLog {
   const Settings& settings_;
   std::unique_ptr<Workspace> workspace_;
   std::map<std::string, Position, std::less<>> watermarks_;
-  uint64_t receipts_ = 0;
   std::map<std::string, uint64_t, std::less<>> last_receipts_;
   const std::shared_ptr<KeyWaiters> waiters_ = std::make_shared<KeyWaiters>();
   bool closed_ = false;

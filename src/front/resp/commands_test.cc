@@ -242,7 +242,8 @@ TEST_F(CommandsTest, HarborWaitCoversOtherConnectionsWrites) {
   EXPECT_EQ(caller.Replies(), ":1");
   caller.Send("HARBOR.WAIT b dr 50;HARBOR.WATERMARK b dr;HARBOR.WATERMARK b audit");
   world.RunFor(50ms);
-  EXPECT_EQ(caller.Replies(), ":0 *3 :0 :3 :2 *3 :0 :3 $-1");
+  // Each wait has added an entry, to get a receipt from after its call.
+  EXPECT_EQ(caller.Replies(), ":0 *3 :0 :5 :2 *3 :0 :5 $-1");
   EXPECT_THAT(caller.Ask("HARBOR.WAIT b typo 1"), StartsWith("-ERR no peer is named 'typo'"));
   caller.Send("HARBOR.WAIT b dr 0");
   router.Close(0);

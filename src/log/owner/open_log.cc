@@ -174,13 +174,15 @@ class OpenLog::Served final : public ServedLog {
     return found == last_receipts_.end() ? 0 : found->second;
   }
 
-  void NoteReceipt(const std::string& peer) { last_receipts_[peer] = ++receipts_; }
+  void NoteReceipt(const std::string& peer, uint64_t number) { last_receipts_[peer] = number; }
 
   bool Beat() override { return !closed() && open_log_->executor.Beat(); }
 
   void AskForReceipts() override {
     Beat();
-    if (!closed()) open_log_->receipts_wanted.Notify();
+    if (closed()) return;
+    open_log_->receipts_wanted_after = NextReceiptNumber();
+    open_log_->receipts_wanted.Notify();
   }
 
   const Settings& settings() const override {
@@ -246,7 +248,6 @@ class OpenLog::Served final : public ServedLog {
   Position last_position_ = 0;
   Watermarks last_watermarks_;
   std::map<std::string, Filter, std::less<>> last_filters_;
-  uint64_t receipts_ = 0;
   std::map<std::string, uint64_t, std::less<>> last_receipts_;
   std::shared_ptr<KeyWaiters> waiters_;  // Once a client has blocked.
   Signal watermark_moved_;
@@ -286,7 +287,7 @@ uint64_t OpenLog::era() const {
   return std::max(own, term != nullptr ? term->era : 0);
 }
 
-void OpenLog::MoveWatermark(const std::string& peer, WatermarkMove move) {
+void OpenLog::MoveWatermark(const std::string& peer, WatermarkMove move, uint64_t receipt) {
   if (move.kind == WatermarkMove::Kind::kWithdraw) {
     move.position = StoredWatermark(state(), entries.last(), peer);
   }
@@ -294,7 +295,7 @@ void OpenLog::MoveWatermark(const std::string& peer, WatermarkMove move) {
   if (const std::optional<Position> position = watermarks_.Of(peer)) {
     // The log is trimmed up to it.
     HARBOR_CHECK(*position <= entries.last());
-    served_->NoteReceipt(peer);
+    served_->NoteReceipt(peer, receipt);
     // A primary's entry reaches a peer only once it is committed.
     if (state().settings.TakesWrites() && !context.unsure.has_keys()) {
       context.unsure.NoteStored(*position);

@@ -5,6 +5,7 @@
 #include "log/format/owed.h"
 #include "log/owner/landed_entries.h"
 #include "log/owner/log_store.h"
+#include "log/owner/receipt_numbers.h"
 #include "log/owner/served_log.h"
 #include "log/owner/trimmer.h"
 
@@ -28,8 +29,9 @@ class OpenLog : public LogStore {
 
   const Watermarks& watermarks() const { return watermarks_; }
   // The one place that moves a watermark. A position must be of an entry that is committed here,
-  // and that the peer holds on the same history.
-  void MoveWatermark(const std::string& peer, WatermarkMove move);
+  // and that the peer holds on the same history. `receipt` is the number that the request drew.
+  void MoveWatermark(const std::string& peer, WatermarkMove move,
+                     uint64_t receipt = kOldestReceipt);
   // As Watermarks'.
   void SetSeedReach(const std::string& peer, Position position);
   void SetSeedStart(const std::string& peer, Position position);
@@ -70,6 +72,7 @@ class OpenLog : public LogStore {
   LogEntries entries;
   Mutex turn;  // Held by whoever is adding to the log, or changing who may.
   Signal receipts_wanted;
+  uint64_t receipts_wanted_after = 0;      // A receipt's number.
   uint64_t reads = 0;                      // Of clients, which placement counts as load.
   Instant confirming_at = Instant::min();  // When a reply last looked for its peers' receipts.
   std::map<std::string, Filter, std::less<>> peer_filters;  // As told to this owner.

@@ -69,7 +69,7 @@ class ServedLog {
   virtual bool MayLead(std::string_view /*peer*/) const { return false; }
   // See cluster/members/records/alone_rules.h. It covers all that is committed now.
   virtual bool AnswersAlone() const { return false; }
-  // Receipts are numbered as they come, from all peers together. 0 for none.
+  // The number of the receipt that gave its watermark: see receipt_numbers.h. 0 for none.
   virtual uint64_t LastReceiptFrom(std::string_view peer) const = 0;
   // Has an entry committed soon, even if nothing is written. False if the log takes no writes.
   virtual bool Beat() = 0;

@@ -40,7 +40,7 @@ constexpr Duration kLongestWithoutSink = 10s;
 }  // namespace
 
 BatchSender::BatchSender(OpenLog& open_log, const Peer& peer, PeerLink& link,
-                         const MirrorOptions& options, std::function<void(Position)> confirmed)
+                         const MirrorOptions& options, Confirmed confirmed)
     : open_log_(open_log),
       cluster_(open_log.context.cluster),
       peer_(peer),
@@ -61,6 +61,7 @@ Task<> BatchSender::Run(Terms terms) {
   reader_.emplace(open_log_.context, open_log_.entries);
   window_.emplace(link_.window(), options_.window_bytes);
   confirmed_through_ = 0;
+  last_asked_ = terms_->probe_number;
   link_is_quick_ = sink_is_quiet_ = changing_address_ = false;
   Task<> work = terms_->has_sink ? FirstOf(Send(), CollectReceipts(), CheckInWhileLanding(),
                                            FollowSink(), UntilProbeIsNeeded())
@@ -226,6 +227,7 @@ Task<> BatchSender::Send() {
     Added<RelayBase> base;
     if (in_flight_->lands()) base = relay_feed_.BaseFor(terms_->sink_level, batch.lag_ms);
     in_flight_->Send(std::move(batch), raw_bytes, std::move(large_turn), std::move(base));
+    last_asked_ = in_flight_->newest()->receipt_number;
     reader_->Advance(terms_->next);
   }
 }
@@ -241,7 +243,7 @@ Task<> BatchSender::CollectReceipts() {
     const Position held = same_history ? receipt.last : sent.last;
     terms_->next = std::max(terms_->next, held + 1);
     confirmed_through_ = held;
-    confirmed_(held);
+    confirmed_(held, sent.receipt_number);
     const Duration round_trip = Now() - sent.at;
     NoteStage(sent.receipt ? "sink_trip" : "lander_trip", round_trip);
     if (sent.receipt) NoteStage(sent.why_at_sink, round_trip);
@@ -268,11 +270,14 @@ Task<> BatchSender::CollectReceipts() {
 
 // A wait needs a new receipt, and a log that cannot commit has no batch to get one for.
 Task<> BatchSender::UntilProbeIsNeeded() {
+  const auto is_wanted = [this] { return open_log_.receipts_wanted_after > last_asked_; };
   while (true) {
-    co_await open_log_.receipts_wanted.Wait();
+    while (!is_wanted()) {
+      co_await open_log_.receipts_wanted.Wait();
+    }
     const Position seen = open_log_.entries.last();
     co_await Sleep(kEntryIsLate);
-    if (open_log_.entries.last() == seen && in_flight_->size() == 0) co_return;
+    if (is_wanted() && open_log_.entries.last() == seen && in_flight_->size() == 0) co_return;
   }
 }
 

@@ -25,12 +25,14 @@ class BatchSender {
     FormatLevel sink_level{};
     Grant grant;
     bool has_sink = true;  // If not, it only lands batches, and ends at one that cannot land.
+    uint64_t probe_number = kOldestReceipt;
   };
+  using Confirmed = std::function<void(Position, uint64_t receipt_number)>;
 
   // `confirmed` is told each position through which the peer holds the log, only during Run.
   // All that is passed by reference must outlive it.
   BatchSender(OpenLog& open_log, const Peer& peer, PeerLink& link, const MirrorOptions& options,
-              std::function<void(Position)> confirmed);
+              Confirmed confirmed);
 
   // Probes compare clocks too. So the first batch tells the log's time, and a pause hides no gap.
   ClockComparison& clocks() { return clocks_; }
@@ -75,7 +77,7 @@ class BatchSender {
   const Peer& peer_;
   PeerLink& link_;
   const MirrorOptions& options_;
-  const std::function<void(Position)> confirmed_;
+  const Confirmed confirmed_;
 
   LagMeter lag_{open_log_, peer_.name};
   RelayFeed relay_feed_{open_log_, peer_};
@@ -94,6 +96,7 @@ class BatchSender {
   std::optional<LinkWindow::Share> window_;
   std::optional<BatchesInFlight> in_flight_;
   Position confirmed_through_ = 0;
+  uint64_t last_asked_ = 0;     // The receipt number of the newest batch, or else of the probe.
   bool landed_ = false;         // Since the last check-in.
   bool sink_is_quiet_ = false;  // The last check-in failed.
   bool link_is_quick_ = false;  // By the last large batch.

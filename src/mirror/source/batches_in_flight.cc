@@ -2,6 +2,7 @@
 
 #include "core/runtime/ticks.h"
 #include "log/commit/landed_terms.h"
+#include "log/owner/receipt_numbers.h"
 
 namespace harbor {
 namespace {
@@ -52,7 +53,7 @@ void BatchesInFlight::Send(Batch batch, size_t raw_bytes, Credit::Loan large_tur
   const size_t bytes = batch.chunk.bytes.size();
   const bool is_large = bytes > kMaxLandingBytes || raw_bytes > kMostKeptBytes;
   if (!IsWithinLandingRate(paid_until_, bytes) || is_large) land_from_ = Now() + kStayWithSink;
-  const Sent sent{last, batch.chunk.first_time_ms, raw_bytes, Now()};
+  const Sent sent{last, batch.chunk.first_time_ms, raw_bytes, Now(), NextReceiptNumber()};
   flying_.push_back(std::make_shared<Flying>(sent, std::move(large_turn), std::move(batch)));
   flying_.back()->bytes = bytes;
   flying_.back()->is_large = is_large;

@@ -21,6 +21,7 @@ class BatchesInFlight {
     WallMs first_time_ms = 0;
     size_t raw_bytes = 0;
     Instant at{};
+    uint64_t receipt_number = 0;          // Drawn before its first copy left.
     std::optional<BatchReceipt> receipt;  // Empty if a lander confirmed it.
     Duration on_link{};            // The round trip, less the time that the peer took to commit it.
     std::string_view why_at_sink;  // As a stage's name, if it went there.
@@ -42,6 +43,7 @@ class BatchesInFlight {
   size_t size() const { return flying_.size(); }
   size_t raw_bytes() const { return raw_bytes_; }
   const Sent* oldest() const { return flying_.empty() ? nullptr : &flying_.front()->sent; }
+  const Sent* newest() const { return flying_.empty() ? nullptr : &flying_.back()->sent; }
   // Whether the next batch is likely to go to a lander.
   bool lands() const { return grant_ && Now() >= land_from_; }
   const Grant& grant() const { return grant_; }

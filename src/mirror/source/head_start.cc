@@ -39,7 +39,8 @@ Task<> LandOnceLate(OpenLog& open_log, const Peer& peer, PeerLink& link,
   co_await SleepUntil(probed_at + link.AtLeast(link.copies().LateAlikeUntil(), 1) + kProbeMargin);
   Position next = co_await GuessFirstUnshipped(open_log, peer, inherited);
   Location no_sink;
-  BatchSender sender(open_log, peer, link, options, [&next](Position last) { next = last + 1; });
+  BatchSender sender(open_log, peer, link, options,
+                     [&next](Position last, uint64_t) { next = last + 1; });
   for (;; co_await Sleep(kRetryInterval)) {
     const PeerEvidence* evidence = EvidenceWithGrant(open_log, peer);
     if (evidence == nullptr) co_return;

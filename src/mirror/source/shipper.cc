@@ -120,6 +120,7 @@ Task<> Shipper::Converse(Locate locate) {
   const Instant asked_at = early_ ? early_->asked_at : Now();
   std::optional<SinkState> heard = co_await EarlyAnswer(held);
   const bool is_early = heard.has_value();
+  const uint64_t number = is_early ? kOldestReceipt : NextReceiptNumber();
   if (!is_early) heard = co_await Ask(held, {});
   const SinkState& sink = *heard;
   const Duration trip = Now() - asked_at;
@@ -140,7 +141,7 @@ Task<> Shipper::Converse(Locate locate) {
       .shown_from = is_early ? held : 0};
   // If the sink lacks what its landers have confirmed, landing it again may not help either.
   const bool has_confirmed = shared >= open_log_.LastConfirmedBy(peer_.name);
-  co_await TakeAnswer(sink, answer, was_outranked);
+  co_await TakeAnswer(sink, answer, was_outranked, number);
   // A backlog gains nothing from one trip less, and may be on a link that has changed.
   const bool is_current = 1ms * sender_.LagMs(false).value_or(0) < kLeastPatience;
   const Grant grant = has_confirmed && is_current ? sink.grant.value_or(Grant{}) : Grant{};
@@ -155,7 +156,8 @@ Task<> Shipper::Converse(Locate locate) {
     sender_.on_grant = [this, filter = *decision.filter](const Grant& grant) {
       evidence_.NoteGrant(grant, filter);
     };
-    co_await sender_.Run({*sink_, route_, *decision.filter, shared + 1, held, sink.level, grant});
+    co_await sender_.Run({*sink_, route_, *decision.filter, shared + 1, held, sink.level, grant,
+                          /*has_sink=*/true, number});
   }
 }
 
@@ -223,11 +225,12 @@ Task<> Shipper::FailOnceSinkMoves() {
   Fail(Fault::kNotOwner, "the log has a new owner at the peer");
 }
 
-Task<> Shipper::TakeAnswer(const SinkState& sink, PeerProgress::Answer answer, bool was_outranked) {
+Task<> Shipper::TakeAnswer(const SinkState& sink, PeerProgress::Answer answer, bool was_outranked,
+                           uint64_t receipt_number) {
   const Filter& filter = sink.last == 0 ? peer_.filter : sink.filter;
   // First, since those whom the watermark wakes ask which keys it speaks for.
   open_log_.peer_filters[peer_.name] = filter;
-  MoveWatermark(progress_.OnAnswer(sink, answer));
+  MoveWatermark(progress_.OnAnswer(sink, answer), receipt_number);
   asked_while_outranked_ = was_outranked;
   co_await evidence_.NoteAnswer(filter, progress_.promised());
 }
@@ -347,12 +350,14 @@ Task<Empty> Shipper::NoteReach(Task<Empty> receipt, size_t bytes, Position newes
   co_return {};
 }
 
-void Shipper::OnReceipt(Position position) { MoveWatermark(progress_.OnReceipt(position)); }
+void Shipper::OnReceipt(Position position, uint64_t number) {
+  MoveWatermark(progress_.OnReceipt(position), number);
+}
 
-void Shipper::MoveWatermark(std::optional<WatermarkMove> move) {
+void Shipper::MoveWatermark(std::optional<WatermarkMove> move, uint64_t receipt_number) {
   if (!move) return;
   sender_.relay_feed().NoteMove(*move);
-  open_log_.MoveWatermark(peer_.name, *move);
+  open_log_.MoveWatermark(peer_.name, *move, receipt_number);
   HARBOR_CHECK(!progress_.seeding() || !open_log_.watermarks().Of(peer_.name));
 }
 

@@ -41,7 +41,8 @@ class Shipper {
   Task<SinkState> Ask(Position last, Reign to_join);
   Task<> FailOnceSinkMoves();
   // Moves the watermark by the sink's answer, and stores what an heir must know of it.
-  Task<> TakeAnswer(const SinkState& sink, PeerProgress::Answer answer, bool was_outranked);
+  Task<> TakeAnswer(const SinkState& sink, PeerProgress::Answer answer, bool was_outranked,
+                    uint64_t receipt_number);
   // Gives any state but kProbing, and enters it. Throws the decision's error.
   Task<ShipDecision> Decide(const SinkState& sink, PeerProgress::Answer answer, Position held);
   bool IsKnownPeer();
@@ -52,8 +53,8 @@ class Shipper {
   [[noreturn]] void Refuse(Obstacle obstacle, const std::string& why);
   Task<> Seed(SinkState sink, Filter filter, Position held);
   Task<Empty> NoteReach(Task<Empty> receipt, size_t bytes, Position newest);
-  void OnReceipt(Position position);
-  void MoveWatermark(std::optional<WatermarkMove> move);
+  void OnReceipt(Position position, uint64_t number);
+  void MoveWatermark(std::optional<WatermarkMove> move, uint64_t receipt_number = kOldestReceipt);
   Instant moved_at() const { return std::max(seeded_at_, sender_.receipt_at()); }
 
   OpenLog& open_log_;

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "core/runtime/shared_rounds.h"
+#include "log/owner/receipt_numbers.h"
 
 namespace harbor {
 namespace {
@@ -54,7 +55,7 @@ class Answerer {
     const Instant deadline = Now() + kPoll;
     std::map<LogId, Asked> asked;
     for (const Goal& goal : request.goals) {
-      if (const auto log = logs_.Find(goal.log)) asked[goal.log] = Ask(log, request.peer);
+      if (const auto log = logs_.Find(goal.log)) asked[goal.log] = Ask(log);
     }
     co_await FindEnds(request.goals);
     AwaitWatermarks::Reply reply;
@@ -75,9 +76,18 @@ class Answerer {
     uint64_t stale = 0;  // The peer may have lost what it confirmed up to this receipt.
   };
 
-  static Asked Ask(const std::shared_ptr<ServedLog>& log, const std::string& peer) {
-    if (log->Watermark(peer) >= log->committed()) log->AskForReceipts();
-    return {log, log->LastReceiptFrom(peer)};
+  static Asked Ask(const std::shared_ptr<ServedLog>& log) {
+    const uint64_t stale = NextReceiptNumber();
+    log->AskForReceipts();
+    return {log, stale};
+  }
+
+  // A receipt may take longer than a poll. But the goal was the log's end after the call, and no
+  // peer has a primary's later entry before it is committed.
+  static bool HoldsAfterCall(const ServedLog& log, const std::string& peer, Position goal,
+                             uint64_t stale) {
+    if (log.settings().TakesWrites() && log.Watermark(peer) > goal) return true;
+    return log.Watermark(peer) >= goal && log.LastReceiptFrom(peer) > stale;
   }
 
   Task<> FindEnds(std::vector<Goal>& goals) {
@@ -114,7 +124,7 @@ class Answerer {
                                         uint64_t stale, Instant deadline) {
     while (!log.closed()) {
       const Peer* peer = logs_.view().settings.FindPeer(name);
-      if (peer != nullptr && log.Watermark(name) >= goal && log.LastReceiptFrom(name) > stale) {
+      if (peer != nullptr && HoldsAfterCall(log, name, goal, stale)) {
         RequireNotRejoining(log);
         co_return log.FilterAt(*peer);
       }

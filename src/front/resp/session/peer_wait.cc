@@ -5,6 +5,7 @@
 #include "core/base/checksum.h"
 #include "core/base/slots.h"
 #include "front/resp/jobs/keepers.h"
+#include "log/owner/receipt_numbers.h"
 
 namespace harbor::resp {
 namespace {
@@ -16,14 +17,6 @@ constexpr Duration kHoldCheckInterval = 5ms;
 bool Covers(const ServedLog& log, const Peer& peer, Position position) {
   const std::optional<Position> watermark = log.Watermark(peer.name);
   return watermark && *watermark >= position;
-}
-
-uint64_t LastReceipt(const ServedLog& log) {
-  uint64_t last = 0;
-  for (const Peer& peer : log.settings().peers) {
-    last = std::max(last, log.LastReceiptFrom(peer.name));
-  }
-  return last;
 }
 
 bool KeepsAll(const Filter& filter) { return filter.Keeps(""); }
@@ -118,7 +111,7 @@ class PeerCount {
     for (const auto& [log, position] : goal_) {
       const std::shared_ptr<ServedLog> served = node_.RouteOf(log).here;
       if (!served || !served->settings().TakesWrites()) continue;
-      stale_receipt_ = {served, LastReceipt(*served)};
+      stale_receipt_ = {served, NextReceiptNumber()};
       served->AskForReceipts();
       return true;
     }
@@ -226,13 +219,6 @@ struct WantedReceipt {
   Position goal;
   uint64_t stale;
 
-  void AskForIfNoneIsDue(ServedLog& log) const {
-    const auto owes_none = [&](const Peer& peer) {
-      return Covers(log, peer, goal) && log.LastReceiptFrom(peer.name) <= stale;
-    };
-    if (std::ranges::any_of(log.settings().peers, owes_none)) log.AskForReceipts();
-  }
-
   // From that peer, or with no name from any that keeps the key.
   bool CameFromOne(const Node& node, const ServedLog& log, BytesView key,
                    const std::optional<std::string>& name) const {
@@ -261,17 +247,17 @@ struct KeyWait {
   // The tenure in which the key was known not to be a dropped write, should it not exist.
   std::optional<Tenure> known_in;
   bool behind_refusal = false;
+  // A peer may have lost what it confirmed before the call.
+  uint64_t stale = NextReceiptNumber();
   bool held = false;
 };
 
 Task<> AwaitKeyInLog(Client& client, std::shared_ptr<ServedLog> log, KeyWait& wait) {
-  const auto& [key, name, era, deadline, earlier_wait, known_in, behind_refusal, _] = wait;
+  const auto& [key, name, era, deadline, earlier_wait, known_in, behind_refusal, stale, _] = wait;
   const Settings& settings = client.node.view().settings;
   const bool may_be_dropped =
       !era && (RecentKeys::AreNeeded(settings) || RecentKeys::AreNeeded(log->settings())) &&
       (!known_in || known_in->EndedBy(settings));
-  // A peer may have lost what it confirmed before the call.
-  const uint64_t stale = LastReceipt(*log);
   const auto lookup = std::make_shared<KeyExists>(key);
   const bool was_primary = log->settings().TakesWrites();
   const bool looks = may_be_dropped && was_primary;
@@ -291,7 +277,7 @@ Task<> AwaitKeyInLog(Client& client, std::shared_ptr<ServedLog> log, KeyWait& wa
         "connection, and wait again");
   }
   const WantedReceipt receipt{last, stale};
-  receipt.AskForIfNoneIsDue(*log);
+  log->AskForReceipts();
   co_await earlier_wait.Get();
   wait.held = co_await AwaitLog(*log, deadline, [&] {
     if (!receipt.CameFromOne(client.node, *log, key, name)) return false;
@@ -317,11 +303,11 @@ void RequireEntry(const ServedLog& log, BytesView key, EntryId entry) {
 }
 
 Task<> AwaitEntryInLog(const Node& node, std::shared_ptr<ServedLog> log, EntryWait& wait) {
-  const WantedReceipt receipt{wait.entry.position, LastReceipt(*log)};
+  const WantedReceipt receipt{wait.entry.position, NextReceiptNumber()};
   // A former owner must not take its heir's entry for a dropped one.
   co_await log->ConfirmLast();
   RequireEntry(*log, wait.key, wait.entry);
-  receipt.AskForIfNoneIsDue(*log);
+  log->AskForReceipts();
   co_await wait.earlier_wait.Get();
   wait.held = co_await AwaitLog(*log, wait.deadline, [&] {
     RequireEntry(*log, wait.key, wait.entry);

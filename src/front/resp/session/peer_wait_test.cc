@@ -251,7 +251,7 @@ TEST_F(WaitTest, AWriteRunsBehindAWaitAndALargeReply) {
   client.Replies();
   client.Send("HARBOR.WAIT b 0;GET b;SET {b}x 1");
   EXPECT_EQ(client.Replies(), "");
-  EXPECT_EQ(router.log(0).last(), 2);
+  EXPECT_EQ(router.log(0).last(), 3);  // Both writes, and the wait's own entry.
 }
 
 TEST_F(WaitTest, AfterAPromotionAMissingKeyMayBeADroppedWrite) {
