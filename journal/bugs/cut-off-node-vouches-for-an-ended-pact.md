@@ -27,7 +27,7 @@ The node in charge checks each second while it reaches the witness, with two sma
 
 **Tests** `Failover.ANodeThatWasCutOffAndRanOnVouchesForNoPactEither` was the expected failure. `…AnHeirWhoseEtcdRestartsMemberByMemberKeepsItsPact` and `…AtOnceGetsANewPact` guard the cost.
 With `FORGETS`, `witness.pml` now has a node that was away. `TRUSTS_AWAY` is the old rule, and it and `NOTES_UNCHECKED` break `one_writer`.
-It was checked with one pact.
+The new rule holds with two pacts and no restart of the witness, in 28,935,231 states. CI runs it with one pact.
 
 | On real processes, once each, on an overloaded machine | Result |
 | --- | --- |
