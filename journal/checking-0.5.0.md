@@ -22,7 +22,7 @@ Its users are local, following, confirming, and confirming when available. They 
 
 ## The runs
 
-The checker of reigns judged 23 runs, with 4,025,115 requests, 317 faults of nodes or etcd, 119 cuts, 54 failovers, 7 promotions by an operator and 14 switchovers. The checker of commands judged 11.
+The checker of reigns judged 28 runs, with 4,829,551 requests, 410 faults of nodes or etcd, 146 cuts, 62 failovers, 9 promotions by an operator and 20 switchovers. The checker of commands judged 15.
 The *whole check* is four runs with the cuts, storms, disasters and commands, and takes four minutes on about five cores. Each time it had new seeds.
 
 | Commit | Runs | Result |
@@ -30,6 +30,8 @@ The *whole check* is four runs with the cuts, storms, disasters and commands, an
 | 19a037d0, or the server just before it | Four of reigns, and two of commands | One run stopped at the third find, and was not judged. |
 | 8f2b431b, whose server is that of ba47a376 | The whole check twice, the stories from reading, and three more of commands | The whole check passed. The other runs showed the first two finds. |
 | 1dd3bdd6 with the fix of the first find | The whole check, and four more stalls, with no exception for that find | All passed. |
+| 1cc52471, without that fix | The whole check | It passed. |
+| 6ecbce4d, with the round's last fixes of the server | The whole check, an heir that is put back, and two more stalls, with no exception | All passed. |
 
 ## The promises
 
@@ -37,26 +39,26 @@ A count is of replies, over the runs of the checker of reigns, unless it says ot
 
 | Promise | How it was checked | Count |
 | --- | --- | ---: |
-| Acknowledged writes are durable, and take effect once | Each is once in the final list, unless a promotion left it behind. | 943,177 |
-| An error means that nothing changed | No refused token is in any reply, list or export. | 295,103 |
-| Reads give exact bytes, and are linearizable without a lease | A primary's reply has all that either site showed before it was sent, and that survived. | 2,030,298 |
+| Acknowledged writes are durable, and take effect once | Each is once in the final list, unless a promotion left it behind. | 1,120,659 |
+| An error means that nothing changed | No refused token is in any reply, list or export. | 362,443 |
+| Reads give exact bytes, and are linearizable without a lease | A primary's reply has all that either site showed before it was sent, and that survived. | 2,412,968 |
 | Commands keep their order; transactions and scripts are atomic | A pipeline's states never go back, twin lists agree, and the books balance. | The same |
-| A standby shows a prefix, with all that it confirmed | Its states survive, never go back, and include each confirmed reply. | 812,686 |
-| A confirming user's reply survives a promotion | It is in the final list. None comes while the link is cut, or before `rejoin`. | 209,077 |
-| A reply that was given alone survives a fenced promotion | It is in the final list, and `promote --force` is refused meanwhile. | 80,060 |
-| A payment is charged once | Receipts add up to the balance, and each confirmed one is unchanged. | 143,330 |
-| A named wait confirms that write | The write survives, and the standby serves it. Dropped writes are named again. **See the first find.** | 51,297 |
-| A fenced primary accepts nothing | It serves nothing that is sent after its heir's first reply. 24 kinds of command are also tried at each of its nodes. | 106,662 requests |
-| A failover needs consent, and keeps its limit | None is manual, put back, beside a primary that the witness hears, or over the limit. A ready heir does fail over. | 54 failovers |
+| A standby shows a prefix, with all that it confirmed | Its states survive, never go back, and include each confirmed reply. | 973,673 |
+| A confirming user's reply survives a promotion | It is in the final list. None comes while the link is cut, or before `rejoin`. | 259,263 |
+| A reply that was given alone survives a fenced promotion | It is in the final list, and `promote --force` is refused meanwhile. | 88,949 |
+| A payment is charged once | Receipts add up to the balance, and each confirmed one is unchanged. | 171,518 |
+| A named wait confirms that write | The write survives, and the standby serves it. Dropped writes are named again. **See the first find.** | 63,216 |
+| A fenced primary accepts nothing | It serves nothing that is sent after its heir's first reply. 24 kinds of command are also tried at each of its nodes. | 125,001 requests |
+| A failover needs consent, and keeps its limit | None is manual, put back, beside a primary that the witness hears, or over the limit. A ready heir does fail over. | 62 failovers |
 | Losing only DR or the witness stops no write | No write lacks a lease. The longest gap between writes was 222 ms. | Five subsets, and both kills 18 s apart |
-| A following user reaches only a primary; a standby refuses writes | By the roles that etcd showed. | 973,412 |
-| `rejoin` exports what was left, and a promoted log has no gap | Each such write is exported once, and none that survived. | 26,191 |
-| `switchover` loses nothing; the sites converge | The final lists are equal, `verify` passes, and all stripes are whole. | 14 switchovers |
-| Commits are shipped before their replies | A paused primary has acknowledged nothing that its heir lacks. **See the second find.** | 33 stalls |
-| `SCAN` and `HARBOR.SCAN` miss no key | Each list that existed before is returned, by the second only once. | 4,862 scans |
-| A confirmed change of a user stays | No older password or removed user logs in at a site that was named. | 180 changes |
-| Encryption | No file of a node, of etcd, of the witness or of an export has the marker that is in every key. | 105,110 files |
-| Commands answer as Redis does, with `WATCH`, bare waits, watermarks and deadlines | The checker of commands. Deadlines are judged by the log's own time. | 1,465,412 |
+| A following user reaches only a primary; a standby refuses writes | By the roles that etcd showed. | 1,163,332 |
+| `rejoin` exports what was left, and a promoted log has no gap | Each such write is exported once, and none that survived. | 29,526 |
+| `switchover` loses nothing; the sites converge | The final lists are equal, `verify` passes, and all stripes are whole. | 20 switchovers |
+| Commits are shipped before their replies | A paused primary has acknowledged nothing that its heir lacks. **See the second find.** | 37 stalls |
+| `SCAN` and `HARBOR.SCAN` miss no key | Each list that existed before is returned, by the second only once. | 5,913 scans |
+| A confirmed change of a user stays | No older password or removed user logs in at a site that was named. | 227 changes |
+| Encryption | No file of a node, of etcd, of the witness or of an export has the marker that is in every key. | 128,524 files |
+| Commands answer as Redis does, with `WATCH`, bare waits, watermarks and deadlines | The checker of commands. Deadlines are judged by the log's own time. | 1,901,392 |
 
 ## Do the checkers catch anything?
 
@@ -68,7 +70,7 @@ A count is of replies, over the runs of the checker of reigns, unless it says ot
 ## Finds
 
 1. **A wait can answer 1 by a receipt that the peer sent before the call.** The manual says that the peer must speak after the call, but the code asked only that a receipt *arrive* after it. A paused primary woke with one in its socket, and answered 1 to waits that were sent after its standby had been promoted, or killed.
-   A script showed that in two runs of three, and in none of three in which the receipt came first. The peer had held each such write, and all survived. With a fix that numbers receipts by when they were asked for, the script passed six runs of six.
+   A script showed that in two runs of three, and in none of three in which the receipt came first. The peer had held each such write, and all survived. It is [fixed](bugs/wait-takes-a-receipt-from-before-its-call.md), and the script then passed nine runs of nine.
 2. **A stall just after `harbor user set` strands acknowledged writes.** In 6 of 19 such stalls, the heir lacked 1 to 10 writes of the last 42 ms. One of the six came soon after a full link, which is a stated exception. With 3 s between the command and the stall, it was none of 8, and none in any later run.
    The writes were not of confirming users, and `rejoin` exported them. The ages fit a shipper that stops for a round trip, but the cause is not traced. I first blamed the crowded machine, and then saw it on cores that had priority. The story now waits those 3 s.
 3. **A `switchover` that is repeated every second stays refused after a time alone.** It was refused 75 times in a minute, with the peer current. By reading, each try raises the settings' version, and the time ends only after two polls of one version. With no tries, it ended in about 5 s. Nothing is lost.
@@ -82,5 +84,5 @@ On programs without the fix, the checker counted the first find apart, and requi
 - Lost unsynced data, torn stripes other than those of killed processes, more than m losses, full disks, and the pace of repair.
 - Trimming is checked only through its effects. Clocks changed in one story, and none ran at a wrong rate.
 - Retiring keys and erasure, rival changes of users other than passwords, `witness remove`, and real client libraries.
-- [A cut-off node that vouches for an ended pact](bugs/cut-off-node-vouches-for-an-ended-pact.md), which another tester found. My heir was put back whole, and its etcd noticed the copy.
+- [A cut-off node that vouches for an ended pact](bugs/cut-off-node-vouches-for-an-ended-pact.md), which another tester found, and its fix. My heir was put back whole, and its etcd noticed the copy.
 - Scale: a run has 21 nodes or so, at most 8 logs and a few thousand requests a second. The record does not show which proof a read used. The optimized program of the packages was not run.
