@@ -15,4 +15,4 @@ The testers, studies and reviews of Harbor that entries mention are all models o
 | The state | [engine-write-path](engine-write-path.md), [engine-reads](engine-reads.md), [collections](collections.md), [cold-reads](cold-reads.md), [hot-ranges](hot-ranges.md), [local-filters](local-filters.md), [own-lookups](own-lookups.md), [fetch-cost](fetch-cost.md), [read-window](read-window.md), [billion-rows](billion-rows.md), [replay](replay.md), [compaction-layout](compaction-layout.md), [expiry-and-patches](expiry-and-patches.md), [deleted-rows](deleted-rows.md), [table-pacing](table-pacing.md), [unfinished-tables](unfinished-tables.md), [large-values](large-values.md), [mixed-writes](mixed-writes.md), [memory-limit](memory-limit.md), [one-account](one-account.md), [fresh-pages](fresh-pages.md), [one-arena](one-arena.md) |
 | Repair | [table-coding](table-coding.md), [repair-pace](repair-pace.md), [repair-window](repair-window.md), [repair-waste](repair-waste.md), [repair-cpu](repair-cpu.md) |
 | Clients and operators | [client-pipeline](client-pipeline.md), [scans-repeat](scans-repeat.md), [waits-name-their-write](waits-name-their-write.md), [client-replies](client-replies.md), [connections-memory](connections-memory.md), [scripts](scripts.md), [status](status.md), [deploying](deploying.md), [manual-trial](manual-trial.md), [manual-0.5.0](manual-0.5.0.md), [import-and-export](import-and-export.md), [levels](levels.md), [floor](floor.md), [audit-trail](audit-trail.md) |
-| Building and testing | [runtime](runtime.md), [transport](transport.md), [build-time](build-time.md), [library-assumptions](library-assumptions.md), [simulator](simulator.md), [seeds-and-lone-batches](seeds-and-lone-batches.md), [checking-histories](checking-histories.md), [sanitizers-0.5.0](sanitizers-0.5.0.md), [independent-check-0.4.0](independent-check-0.4.0.md), [checking-0.5.0](checking-0.5.0.md), [testing-doubts-0.5.0](testing-doubts-0.5.0.md), [testing-time-and-scans-0.5.0](testing-time-and-scans-0.5.0.md), [layout](layout.md), [folders-and-ci](folders-and-ci.md), [ci-time](ci-time.md), [known-failures](known-failures.md), [fragile-tests](fragile-tests.md), [caveats](caveats.md), [test-changes](test-changes.md), [testing-the-fence-0.5.0](testing-the-fence-0.5.0.md), [testing-the-fence-again](testing-the-fence-again.md), [testing-upgrades-0.5.0](testing-upgrades-0.5.0.md), [release-0.5.0](release-0.5.0.md), [testing-erasure-0.5.0](testing-erasure-0.5.0.md), [second-look-0.5.0](second-look-0.5.0.md), [seeds-and-tests-0.5.0](seeds-and-tests-0.5.0.md) |
+| Building and testing | [runtime](runtime.md), [transport](transport.md), [build-time](build-time.md), [library-assumptions](library-assumptions.md), [simulator](simulator.md), [seeds-and-lone-batches](seeds-and-lone-batches.md), [checking-histories](checking-histories.md), [sanitizers-0.5.0](sanitizers-0.5.0.md), [independent-check-0.4.0](independent-check-0.4.0.md), [checking-0.5.0](checking-0.5.0.md), [testing-doubts-0.5.0](testing-doubts-0.5.0.md), [testing-time-and-scans-0.5.0](testing-time-and-scans-0.5.0.md), [layout](layout.md), [folders-and-ci](folders-and-ci.md), [ci-time](ci-time.md), [known-failures](known-failures.md), [fragile-tests](fragile-tests.md), [caveats](caveats.md), [test-changes](test-changes.md), [testing-the-fence-0.5.0](testing-the-fence-0.5.0.md), [testing-the-fence-again](testing-the-fence-again.md), [testing-upgrades-0.5.0](testing-upgrades-0.5.0.md), [release-0.5.0](release-0.5.0.md), [testing-erasure-0.5.0](testing-erasure-0.5.0.md), [testing-the-last-fixes](testing-the-last-fixes.md), [second-look-0.5.0](second-look-0.5.0.md), [seeds-and-tests-0.5.0](seeds-and-tests-0.5.0.md) |

@@ -23,7 +23,7 @@ That is a fact about etcd and not about the node, so it can be passed on, and it
 **Cost** If most of the heir's etcd members restart between two checks, `promote` needs `--unfenced` until the next pact, which the primary makes by itself. An etcd of one member pays that at each restart. So a disaster that also restarts most of DR's etcd now needs an operator.
 The node in charge checks each second while it reaches the witness, with two small calls to each member. The other nodes make no new call.
 
-**Left** A snapshot of the memory of etcd's machines keeps their runs, so the guarantee is still for snapshots of disks. No tester has yet tried to break this fix.
+**Left** A snapshot of the memory of etcd's machines keeps their runs, so the guarantee is still for snapshots of disks. [A tester](../testing-the-last-fixes.md) found a crash when the number of etcd's members changes, and that a member which is down counts as restarted.
 
 **Tests** `Failover.ANodeThatWasCutOffAndRanOnVouchesForNoPactEither` was the expected failure. `…AnHeirWhoseEtcdRestartsMemberByMemberKeepsItsPact` and `…AtOnceGetsANewPact` guard the cost.
 With `FORGETS`, `witness.pml` now has a node that was away. `TRUSTS_AWAY` is the old rule, and it and `NOTES_UNCHECKED` break `one_writer`.
