@@ -1,4 +1,37 @@
-# What became of the losses and wrong answers of 0.4.1
+# What is open in 0.5.0
+
+## Missed or unsafe at the release
+
+**The main job's targets were missed at full size,** and its *owner* lag and write latency were worse than 0.4.0's on other machines. [The run](full-size-0.5.0.md) has the causes. A star marks a bug with no test that is expected to fail.
+
+| What | State |
+| --- | --- |
+| **1,000 nodes on one machine** | **They no longer come back from a restart,** in 420 s, where 0.4.1 took 158. Their logs are full of detours, which may feed the overload. Not traced, and not tried on separate machines. |
+| A disaster's loss | When all primary nodes were killed at once on one machine, DR lacked 56 and 112 acknowledged writes in two trials of nine. A stall just after `harbor user set` [strands some too](checking-0.5.0.md#finds). None was confirmed, and neither is traced. |
+| The last three fixes | Of waits, of the heir's memory of a pact, and of `keys rewrite`. They landed after the full size, the benchmarks, the sanitizers, the upgrade and the old reproductions had run. [One tester](testing-the-last-fixes.md) had 20 minutes. |
+| `harbor bench` | One that stayed at the old primary through a `rejoin` counted dropped writes as covered, and saw two wrong answers\*. [Not traced](sanitizers-0.5.0.md). |
+| `SCAN` | [One case is left](bugs/scan-overlooks-a-new-node.md)\*, found by reading. |
+| The fence | A snapshot of the memory of an heir's machines still defeats it\*. After all of DR's nodes, or most of its etcd, have restarted, nothing fails over and `promote` needs `--unfenced`, until the next pact. |
+| Older losses and wrong answers | Those that [the next table](#what-became-of-the-losses-and-wrong-answers-of-041) calls open. |
+| `init --peer` | It shares the first peer's `admin` password and archive key, also if that peer later only receives. Only the manual warns. |
+| The promoted site | Its write p99 was 16 s at full size, and worse than 0.4.1's at a tenth. Moves add to its queues. On one machine, one run of three left requests unanswered. |
+| Placement | Logs can bounce, and a pipelining client's writes then run out of order or are refused. One machine was left with 12 logs after the peak. The keeper's rests are the whole site's, and only in its memory. |
+| Small packets | A link was mistaken for one that drops large packets\*. Not traced. |
+| Exposure | The loss of a DR machine cost up to 706 ms, and a primary machine's loss of power 865 and 1,747. Those are not traced. |
+| Cost | On one machine a mixed request takes more CPU than on 0.4.1, and more of the link. [The results](results-0.5.0.md) have the runs. |
+| Payments on 30 million keys | 12,067 a second in one run, against 25,000 that were to be kept. 0.4.1 may be as slow. |
+| [Rebuilds](rebuilds-in-a-row.md) | They ran at 0.31 of the goal's pace. The fix has only been simulated. |
+| Shipping before replying | It does not hold for a large burst or value, a full link or a rate limit. |
+| Weaker promises | A full standby trims what `promote --consistent` needs after 0.5 to 2.5 s, not 15. A log that waits in line for its seed may trim. |
+| Hangs | node-redis can wait for ever. `KeepingHistory.AFlood...` hung once at 54474c83. `promote` twice took over 40 s on a crowded machine. `switchover` that is retried every second is refused for as long as that goes on, after a time alone. |
+| Not built | Errors for overload, bounds on one request, revoking certificates, narrow rights, seeding from a backup, fewer copies on a primary, the operators' tools, and all of a split but [its map](log-map.md). Most of the study's hangs were not touched. |
+| No model | Waits' receipts, keys and erasure, the early trim of a full standby, the map of loads, a batch that lands beside a slow sink, users on three sites, and the heir that is asked before a handoff. The search of overlapping stripes with a spare was stopped unfinished. |
+| Looser tests | The flood beside a full branch may wait 1 s, not 500 ms. The monitor of trims excuses a log that has once waited a minute for its seed. |
+| No tester | Placement and its keeper, the map of slots, warm heirs and their limit, seeds that wait in line, the paced cache, and repair's steering. CI never runs the optimized program. |
+
+The independent checks are of [the promises](checking-0.5.0.md), [the seeds and changed tests](seeds-and-tests-0.5.0.md), [the sanitizers](sanitizers-0.5.0.md), and [the upgrade and the old reproductions](release-0.5.0.md).
+
+## What became of the losses and wrong answers of 0.4.1
 
 A study listed 29 of them. This is their state on the day that their fixes landed, before any release. A model made the table from the code's tests and the authors' reports, and reran none of the fixes' tests.
 [Known issues](../docs/reference/known-issues.md) has the users' list. A *limit* is one that [no server could notice](proofs-0.5.0.md). A star marks an open part that has no test which is expected to fail.
@@ -11,7 +44,7 @@ A study listed 29 of them. This is their state on the day that their fixes lande
 | `settle-outage` expires keys early. | Fixed: [it is gone](nobody-settles-an-outage.md). | |
 | A standby is read short while its source knows better. | [Fixed](doubts.md#arrears). | It gives errors instead, [also once that source has died](bugs/standby-that-was-told-of-a-loss-is-promoted.md). |
 | Emptied nodes found a cluster beside absent data. | [Fixed](bugs/recover-chooses-between-two-clusters.md). | |
-| A site that is put back serves its past. | A limit with nothing in reach. [Twin owners](bugs/former-owner-moves-its-twins-pointer.md) and [a slow link](bugs/slow-link-delays-a-late-witness.md) are fixed. | **Open** where a round trip of over 2.5 s lets no answer through\*, after `recover --force`, and beside a later receiver. |
+| A site that is put back serves its past. | A limit with nothing in reach. [Twin owners](bugs/former-owner-moves-its-twins-pointer.md) and [a slow link](bugs/slow-link-delays-a-late-witness.md) are fixed. | **Open** where a round trip of over 2.5 s lets no answer through, after `recover --force`, and beside a later receiver. |
 | `SCAN` misses keys after a log moves. | [Fixed](scans-repeat.md). | A slot map over an hour old is outside the promise. |
 | A peer that never heard of its pause is promoted without a warning. | Fixed with a witness. | A limit without one. |
 | A resent command counts twice. | A limit. | |
@@ -56,29 +89,9 @@ Testers found new bugs in several of the larger fixes within the hour, so more r
 - The hangs of small `3x` sites, full disks, streams below full width, old peers and reseeds were not started.
 - The invented words are not renamed, `log_host.cc` is not split, rollbacks have no one interface, and the Redis client is still in the benchmark's folder.
 
-## Open after the work on lag, placement, failover and encryption
+## Tests that changed
 
-[Where the time goes](where-the-time-goes.md) has the figures. The changes to commits, streams, grants, reads and keys were written side by side, and most landed before they had been built together. Six testers then had about 25 minutes each.
-
-| What | State |
-| --- | --- |
-| Erasure | A deleted value can outlive `keys retire`, if a `verify` or a seed held an older snapshot, or if the cache stored an old table under the new key\*. The manifest can keep key names. |
-| Key rings | A ring can go stale between a command and its copying, and only `keys status` shows that. With etcd lost, `recover` after `unretire` still failed; that was not traced. |
-| Users | Three sites that settle rival changes can leave a field empty, so that a user cannot log in or, by reading, stops confirming. |
-| Automatic failover | An heir that is put back can forget that it ended a pact, and pass for fenced. `recover` can forget a time in which a site answered alone\*. node-redis can still hang. |
-| `SCAN` | It can miss keys if a new node alone reaches etcd while a log moves. |
-| The promoted site | Its write p99 was 3.5 and 21 s at a tenth, against 1.9 on 0.4.1. **A move may stall a pipelining client for 8 to 18 s**\*. One run on one machine had 6,412 writes refused. None of this is traced. |
-| Exposure | One kill cost 974 ms at a tenth, and both owners silent cost 511 ms in one run of eight. Neither is traced. |
-| Writers resume | After about 108 ms for a kill and 451 for a silence, on a crowded machine. Detection is unchanged. |
-| [Rebuilds](rebuilds-in-a-row.md) | They ran at 0.31 of the goal's pace. The fix has only been simulated. |
-| Shipping before replying | It does not hold for a large burst or value, a full link or a rate limit. |
-| A weaker promise | A full standby now trims what `promote --consistent` needs after 0.5 to 2.5 s, not 15. The promotion then refuses. |
-| Untraced hangs | `KeepingHistory.AFlood...` hung once at 54474c83, and 36 seeds did not repeat it. `promote` twice took over 40 s on a crowded machine. Seed 51026 outlasts the simulator's CPU limit, and was not run to its end. |
-| Not built | Errors for overload, bounds on one request, revoking certificates, narrow rights, seeding from a backup, fewer copies on a primary, the operators' tools, and all of a split but [its map](log-map.md). Of the hangs, only those of small `3x` sites and full standbys were touched. |
-| No model | Keys, the early trim of a full standby, the map of loads, a batch that lands beside a slow sink, and users on three sites. The search of overlapping stripes with a spare was stopped unfinished. |
-| No tester | Placement, the map of slots, warm heirs, seeds that wait in line, the paced cache, repair's new steering, and the repeated claim of a grant. Overlapping stripes were tested only in the simulator. CI never runs the optimized program. |
-
-### Tests that changed
+This is as it stood before [a second reader](seeds-and-tests-0.5.0.md) went through them.
 
 | Test | Change | Who else checked it |
 | --- | --- | --- |
@@ -92,7 +105,7 @@ Testers found new bugs in several of the larger fixes within the hour, so more r
 | Two of `Takeover`, others of `NewTerm`, and those of called-off failovers | They force the path that they test. | Testers. One made `ASourcesHeirNeedsNeither...` strict again. |
 | Two of `ShippingByNode`, and two more | They force rounds. Another test now bounds the default path's messages. | Nobody |
 
-## Old reproductions
+## Old reproductions, when the fixes landed
 
 The testers' 218 scripts of fixed bugs and of wrong answers ran on one build, shortly before the last dozen fixes, and none showed its bug. 213 passed at once, and two more when given over six minutes.
 One needs etcd 3.4.16, and one found the crowded machine too slow, so those two did not run. Another passed once it founded its cluster with every node.

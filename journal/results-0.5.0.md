@@ -197,6 +197,9 @@ So on one young log, the release has a third more top rate than the first versio
 
 It opened 393,137 accounts a second, with a longest write of 1,008. It then took **12,067 payments a second,** at 568 µs each and with a peak of 126 MiB. For each, the owner made 79.5 file reads and the other holders 0.15, and 99 KB were read.
 
+One run each with 15 million keys, on a machine with a load of about 180, gave 11,786 a second on 343c396a and 9,423 on 0.4.1, with 27 and 49 file reads for each. So the miss may be older than this release.
+There the longest write of the fill was 14 s, against 1.4 on 0.4.1. Neither was traced.
+
 ## What got worse than on 0.4.1
 
 None of these was profiled or traced.
