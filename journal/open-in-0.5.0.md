@@ -8,7 +8,7 @@
 | --- | --- |
 | **1,000 nodes on one machine** | **They no longer come back from a restart,** in 420 s, where 0.4.1 took 158. Their logs are full of detours, which may feed the overload. Not traced, and not tried on separate machines. |
 | A disaster's loss | When all primary nodes were killed at once on one machine, DR lacked 56 and 112 acknowledged writes in two trials of nine. A stall just after `harbor user set` [strands some too](checking-0.5.0.md#finds). None was confirmed, and neither is traced. |
-| The last three fixes | Of waits, of the heir's memory of a pact, and of `keys rewrite`. They landed after the full size, the benchmarks, the sanitizers, the upgrade and the old reproductions had run. [One tester](testing-the-last-fixes.md) had 20 minutes. |
+| The last three fixes | Of waits, of the heir's memory of a pact, and of `keys rewrite`. They landed after the full size, the benchmarks, the sanitizers, the upgrade and the old reproductions had run. [One tester](testing-the-last-fixes.md) had 20 minutes, and found three regressions. The crash is fixed, and nobody else has tested that. An heir with one etcd member down does not fail over if another restarts, and `WAIT` times out on a primary that cannot commit behind a 1 s round trip. Neither of those has a test. |
 | `harbor bench` | One that stayed at the old primary through a `rejoin` counted dropped writes as covered, and saw two wrong answers\*. [Not traced](sanitizers-0.5.0.md). |
 | `SCAN` | [One case is left](bugs/scan-overlooks-a-new-node.md)\*, found by reading. |
 | The fence | A snapshot of the memory of an heir's machines still defeats it\*. After all of DR's nodes, or most of its etcd, have restarted, nothing fails over and `promote` needs `--unfenced`, until the next pact. |

@@ -821,3 +821,4 @@ One file for each bug of 0.2.0 and 0.4.0, and for each that a fix caused, by cau
 - [An heir that knew nothing of DR, or only what was stale, had no lander](cold-heir-has-no-lander.md)
 - [Repair stayed at its floor for lag that it did not cause](repair-yields-to-lag-that-it-does-not-cause.md)
 - [The witness refused to listen on every address](witness-refuses-to-listen-everywhere.md)
+- [An heir's nodes crashed when its file listed fewer etcd members](heir-crashes-when-etcd-shrinks.md)

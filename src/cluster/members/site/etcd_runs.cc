@@ -39,6 +39,8 @@ Task<> EtcdRuns::AskMembers() {
 
 Task<bool> EtcdRuns::MostAreStill(Runs earlier) {
   co_await Refresh();
+  // They may come from a node whose file lists other members.
+  if (earlier.size() != answered_.size()) co_return false;
   size_t same = 0;
   for (size_t member = 0; member < earlier.size(); ++member) {
     if (!earlier[member].empty() && earlier[member] == answered_.at(member)) ++same;
